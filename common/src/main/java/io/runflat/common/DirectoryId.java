@@ -1,0 +1,19 @@
+package io.runflat.common;
+
+import java.util.HexFormat;
+import java.util.random.RandomGenerator;
+
+/** Identifies the contents of a data directory. A directory that may have lost synced data gets a new ID. */
+public record DirectoryId(long value) {
+    /** Recorded for a replica that was never in the ISR. */
+    public static final DirectoryId NONE = new DirectoryId(0);
+
+    public static DirectoryId generate(RandomGenerator random) {
+        return new DirectoryId(random.nextLong(1, Long.MAX_VALUE));
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().toHexDigits(value);
+    }
+}

@@ -1,0 +1,28 @@
+package io.runflat.common;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One thread that runs tasks in submission order. All methods are thread-safe.
+ *
+ * <p>An exception that escapes a task is a violated invariant and terminates the process.
+ */
+public interface EventLoop extends Executor {
+    /** Never runs {@code task} inline, so a task submitted by the loop itself batches the pending events. */
+    @Override
+    void execute(Runnable task);
+
+    ScheduledTask scheduleNanos(long delayNanos, Runnable task);
+
+    Clock getClock();
+
+    default ScheduledTask scheduleMs(long delayMs, Runnable task) {
+        return scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+    }
+
+    /** Runs {@code task} with {@code intervalMs} between runs until it is cancelled. */
+    default ScheduledTask schedulePeriodic(long intervalMs, Runnable task) {
+        return PeriodicTask.start(this, intervalMs, task);
+    }
+}

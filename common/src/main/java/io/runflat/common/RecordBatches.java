@@ -1,0 +1,113 @@
+package io.runflat.common;
+
+import io.netty.buffer.ByteBuf;
+import java.util.zip.CRC32C;
+
+/** Accessors for the header of a version 2 record batch that starts at {@code index} of a buffer. */
+public final class RecordBatches {
+    public static final int HEADER_SIZE = 61;
+    public static final long NO_PRODUCER_ID = -1;
+    public static final byte MAGIC = 2;
+
+    private static final int BASE_OFFSET = 0;
+    private static final int LENGTH = 8;
+    private static final int LEADER_EPOCH = 12;
+    private static final int MAGIC_INDEX = 16;
+    private static final int CHECKSUM = 17;
+    private static final int ATTRIBUTES = 21;
+    private static final int LAST_OFFSET_DELTA = 23;
+    private static final int BASE_TIMESTAMP = 27;
+    private static final int MAX_TIMESTAMP = 35;
+    private static final int PRODUCER_ID = 43;
+    private static final int PRODUCER_EPOCH = 51;
+    private static final int BASE_SEQUENCE = 53;
+    private static final int RECORD_COUNT = 57;
+
+    private RecordBatches() {}
+
+    /** The size of the whole batch, header included. */
+    public static int getSize(ByteBuf buffer, int index) {
+        return LEADER_EPOCH + buffer.getInt(index + LENGTH);
+    }
+
+    public static long getBaseOffset(ByteBuf buffer, int index) {
+        return buffer.getLong(index + BASE_OFFSET);
+    }
+
+    /** The offset after the last record. */
+    public static long getEndOffset(ByteBuf buffer, int index) {
+        return getBaseOffset(buffer, index) + getLastOffsetDelta(buffer, index) + 1;
+    }
+
+    public static int getLeaderEpoch(ByteBuf buffer, int index) {
+        return buffer.getInt(index + LEADER_EPOCH);
+    }
+
+    public static byte getMagic(ByteBuf buffer, int index) {
+        return buffer.getByte(index + MAGIC_INDEX);
+    }
+
+    public static short getAttributes(ByteBuf buffer, int index) {
+        return buffer.getShort(index + ATTRIBUTES);
+    }
+
+    public static int getLastOffsetDelta(ByteBuf buffer, int index) {
+        return buffer.getInt(index + LAST_OFFSET_DELTA);
+    }
+
+    public static long getBaseTimestamp(ByteBuf buffer, int index) {
+        return buffer.getLong(index + BASE_TIMESTAMP);
+    }
+
+    public static long getMaxTimestamp(ByteBuf buffer, int index) {
+        return buffer.getLong(index + MAX_TIMESTAMP);
+    }
+
+    public static long getProducerId(ByteBuf buffer, int index) {
+        return buffer.getLong(index + PRODUCER_ID);
+    }
+
+    public static short getProducerEpoch(ByteBuf buffer, int index) {
+        return buffer.getShort(index + PRODUCER_EPOCH);
+    }
+
+    public static int getBaseSequence(ByteBuf buffer, int index) {
+        return buffer.getInt(index + BASE_SEQUENCE);
+    }
+
+    public static int getRecordCount(ByteBuf buffer, int index) {
+        return buffer.getInt(index + RECORD_COUNT);
+    }
+
+    /** Sets the two fields that the leader assigns. The batch checksum covers neither. */
+    public static void setPosition(ByteBuf buffer, int index, int leaderEpoch, long baseOffset) {
+        buffer.setLong(index + BASE_OFFSET, baseOffset);
+        buffer.setInt(index + LEADER_EPOCH, leaderEpoch);
+    }
+
+    /** Sets both fields and recomputes the checksum. */
+    public static void setAttributesAndMaxTimestamp(ByteBuf buffer, int index, short attributes, long maxTimestamp) {
+        buffer.setShort(index + ATTRIBUTES, attributes);
+        buffer.setLong(index + MAX_TIMESTAMP, maxTimestamp);
+        buffer.setInt(index + CHECKSUM, computeChecksum(buffer, index));
+    }
+
+    /** Returns whether a whole batch with a correct checksum starts at {@code index} and ends by {@code endIndex}. */
+    public static boolean isValid(ByteBuf buffer, int index, int endIndex) {
+        if (endIndex - index < HEADER_SIZE) {
+            return false;
+        }
+        int size = getSize(buffer, index);
+        return size >= HEADER_SIZE
+                && size <= endIndex - index
+                && getMagic(buffer, index) == MAGIC
+                && getLastOffsetDelta(buffer, index) >= 0
+                && buffer.getInt(index + CHECKSUM) == computeChecksum(buffer, index);
+    }
+
+    private static int computeChecksum(ByteBuf buffer, int index) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.nioBuffer(index + ATTRIBUTES, getSize(buffer, index) - ATTRIBUTES));
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,48 @@
+package io.runflat.common.file;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Blocking file operations, for I/O threads only. Thread-safe.
+ *
+ * <p>Creating, renaming or deleting an entry survives power loss only after {@link #syncDirectory} of its parent. A
+ * missing file raises {@link java.nio.file.NoSuchFileException}, and a full disk {@link DiskFullException}.
+ */
+public interface FileSystem {
+    /** The alignment of position, length and buffer address for direct I/O. */
+    int BLOCK_SIZE = 4096;
+
+    enum OpenMode {
+        /** Page cache I/O without alignment rules. Creates a missing file. */
+        BUFFERED,
+        /** Read-only, O_DIRECT. */
+        DIRECT_READ,
+        /** O_DIRECT: writes are durable after {@link FileHandle#sync}. Creates a missing file. */
+        DIRECT_WRITE,
+        /** O_DIRECT and O_DSYNC: a write is durable when it returns. Creates a missing file. */
+        DIRECT_SYNC_WRITE
+    }
+
+    FileHandle openFile(Path file, OpenMode mode) throws IOException;
+
+    void createDirectories(Path directory) throws IOException;
+
+    /** Returns the entry names in ascending order. */
+    List<String> listDirectory(Path directory) throws IOException;
+
+    boolean exists(Path path) throws IOException;
+
+    /** Atomically replaces {@code target}. */
+    void renameFile(Path source, Path target) throws IOException;
+
+    /** Deletes a file or an empty directory. */
+    void deleteIfExists(Path path) throws IOException;
+
+    void syncDirectory(Path directory) throws IOException;
+
+    long getUsableBytes(Path directory) throws IOException;
+
+    long getTotalBytes(Path directory) throws IOException;
+}

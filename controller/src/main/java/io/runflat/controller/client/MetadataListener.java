@@ -1,0 +1,14 @@
+package io.runflat.controller.client;
+
+import io.runflat.metadata.ClusterImage;
+
+/** A broker component that follows the metadata. */
+public interface MetadataListener {
+    /**
+     * Called on the control event loop with ascending versions. The first image contains this incarnation's
+     * registration, and all directories have started or failed by then.
+     *
+     * @param onApplied to run on any thread once the image is in effect
+     */
+    void applyImage(ClusterImage image, Runnable onApplied);
+}

@@ -1,0 +1,39 @@
+package io.runflat.controller.log;
+
+/** A consensus-replicated log of opaque entries. Every call and callback happens on the controller's event loop. */
+public interface MetadataLog {
+    int NO_LEADER = -1;
+
+    /** The Raft term and index of an entry. Indexes increase but may have gaps. */
+    record Position(long term, long index) {
+        public static final Position NONE = new Position(0, -1);
+    }
+
+    interface Listener {
+        /** Delivers each committed entry once, in order, on every member. */
+        void onCommit(Position position, byte[] entry);
+
+        /** Replaces the state with a result of {@link #createSnapshot} that includes {@code position}. */
+        void onSnapshot(Position position, byte[] snapshot);
+
+        /** Encodes the state after the last delivered entry. */
+        byte[] createSnapshot();
+
+        /** Names this member as the leader only after every entry of earlier terms was delivered. */
+        void onLeaderChange(long term, int leaderNodeId);
+    }
+
+    void start(Listener listener);
+
+    /**
+     * Proposes {@code entry} as the leader of {@code term}. Entries of one term commit in call order, and one is lost
+     * only if that leadership ends. An entry may still commit in a later term, so it must identify the state that it
+     * was computed from.
+     */
+    void append(long term, byte[] entry);
+
+    /** Reports the last entry that a broker has applied. A starting member supports no candidate below it. */
+    void addBrokerWitness(int brokerId, Position position);
+
+    void close();
+}

@@ -1,0 +1,40 @@
+package io.runflat.controller.protocol;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
+import java.util.Collections;
+import java.util.List;
+
+/** A leader's proposals. Each one is validated and applied on its own, and raises its partition epoch if accepted. */
+public record AlterPartitionsRequest(int brokerId, long brokerEpoch, List<Proposal> proposals)
+        implements ControllerRequest<AlterPartitionsRequest.Response> {
+
+    public enum Action {
+        /** Only changes the ISR. With an unchanged ISR, it invalidates earlier proposals whose outcome is unknown. */
+        CHANGE_ISR,
+        /** The leader has drained: elects the handover target. The ISR is unchanged. */
+        COMPLETE_HANDOVER,
+        /** Replaces the replicas with the target replicas. The ISR is a subset of them; a removed leader is replaced. */
+        COMPLETE_REASSIGNMENT
+    }
+
+    /** {@code admissions} has one element for each member of {@code isr} that is not in the committed ISR. */
+    public record Proposal(
+            PartitionId partitionId,
+            int leaderEpoch,
+            int partitionEpoch,
+            Action action,
+            List<Integer> isr,
+            List<Admission> admissions) {}
+
+    /** The incarnation and the directory from which the follower reported that it had caught up. */
+    public record Admission(int brokerId, long brokerEpoch, DirectoryId directoryId) {}
+
+    /** {@code errors} is parallel to the proposals. */
+    public record Response(List<ControllerError> errors) {}
+
+    @Override
+    public Response createErrorResponse(ControllerError error) {
+        return new Response(Collections.nCopies(proposals.size(), error));
+    }
+}

@@ -1,0 +1,24 @@
+package io.runflat.controller.protocol;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import java.util.List;
+
+/**
+ * A replica's answers to recovery elections. The controller keeps them only in memory, so a broker repeats them while a
+ * partition is recovering.
+ */
+public record ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer> answers)
+        implements ControllerRequest<ReportPositionsRequest.Response> {
+
+    /** {@code position} is the log end after the replica applied {@code leaderEpoch}. */
+    public record Answer(PartitionId partitionId, int leaderEpoch, DirectoryId directoryId, LogPosition position) {}
+
+    public record Response(ControllerError error) {}
+
+    @Override
+    public Response createErrorResponse(ControllerError error) {
+        return new Response(error);
+    }
+}

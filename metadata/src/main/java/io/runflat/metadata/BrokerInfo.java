@@ -1,0 +1,45 @@
+package io.runflat.metadata;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.Endpoint;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current incarnation of a broker.
+ *
+ * @param epoch increases with every registration
+ * @param listeners advertised endpoints by listener name
+ * @param internalEndpoint where peers reach the broker's transport
+ */
+public record BrokerInfo(
+        int id,
+        long epoch,
+        @Nullable String rack,
+        Map<String, Endpoint> listeners,
+        Endpoint internalEndpoint,
+        int shardCount,
+        List<Directory> directories,
+        boolean fenced,
+        boolean shuttingDown) {
+
+    /** {@code witnessSequence} is a WAL sequence number that the directory has reported durable. */
+    public record Directory(DirectoryId id, DirectoryHealth health, long witnessSequence) {}
+
+    /** Returns whether a replica in {@code directoryId} may join an ISR. */
+    public boolean isAdmissible(DirectoryId directoryId) {
+        return !fenced && !shuttingDown && getDirectoryHealth(directoryId) == DirectoryHealth.HEALTHY;
+    }
+
+    /** A directory that the broker did not register counts as failed. */
+    public DirectoryHealth getDirectoryHealth(DirectoryId directoryId) {
+        for (Directory directory : directories) {
+            if (directory.id().equals(directoryId)) {
+                return directory.health();
+            }
+        }
+        return DirectoryHealth.FAILED;
+    }
+}

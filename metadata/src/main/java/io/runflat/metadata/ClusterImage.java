@@ -1,0 +1,33 @@
+package io.runflat.metadata;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import java.util.Collections;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's metadata at one version. Immutable.
+ *
+ * <p>Successive images share unchanged {@link TopicInfo} and {@link PartitionInfo} instances, so a reader skips them by
+ * reference. A reader may miss intermediate images.
+ *
+ * @param version increases with every committed change
+ */
+public record ClusterImage(
+        long formationId,
+        long version,
+        SortedMap<Integer, BrokerInfo> brokers,
+        SortedMap<TopicId, TopicInfo> topics,
+        SortedMap<String, TopicInfo> topicsByName) {
+    public static final ClusterImage EMPTY = new ClusterImage(
+            0, 0, Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap());
+
+    public @Nullable PartitionInfo findPartition(PartitionId partitionId) {
+        TopicInfo topic = topics.get(partitionId.topicId());
+        int index = partitionId.index();
+        return topic == null || index < 0 || index >= topic.partitions().size()
+                ? null
+                : topic.partitions().get(index);
+    }
+}

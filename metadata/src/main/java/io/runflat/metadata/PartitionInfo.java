@@ -1,0 +1,40 @@
+package io.runflat.metadata;
+
+import io.runflat.common.DirectoryId;
+import java.util.List;
+
+/**
+ * The controller's decisions about one partition.
+ *
+ * @param replicas broker IDs with the preferred leader first; during a reassignment, the old and the new replicas
+ * @param directories parallel to {@code replicas}: where each replica was created with the partition or last admitted
+ *     to the ISR, otherwise {@link DirectoryId#NONE}
+ * @param targetReplicas the replicas after the current reassignment, or empty
+ * @param leaderEpoch increases when the leader changes and when a recovery election starts
+ * @param partitionEpoch increases with every change
+ * @param minInsyncReplicas the number of durable copies that a commit needs
+ * @param recoveryMinInsyncReplicas the lowest {@code minInsyncReplicas} that a committed record may have relied on
+ * @param handoverTarget the ISR member for which the leader is asked to drain, or {@link #NO_BROKER}
+ * @param recovering whether replicas must report their positions for a recovery election
+ * @param forcedElectionEpoch the last leader epoch that began with a forced, possibly lossy election, or -1
+ */
+public record PartitionInfo(
+        List<Integer> replicas,
+        List<DirectoryId> directories,
+        List<Integer> targetReplicas,
+        List<Integer> isr,
+        int leader,
+        int leaderEpoch,
+        int partitionEpoch,
+        int minInsyncReplicas,
+        int recoveryMinInsyncReplicas,
+        int handoverTarget,
+        boolean recovering,
+        int forcedElectionEpoch) {
+    public static final int NO_BROKER = -1;
+
+    public DirectoryId getDirectoryId(int brokerId) {
+        int index = replicas.indexOf(brokerId);
+        return index < 0 ? DirectoryId.NONE : directories.get(index);
+    }
+}

@@ -1,0 +1,83 @@
+package io.runflat.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.BatchSink;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.storage.BatchLookup;
+import io.runflat.storage.EpochHistory;
+import io.runflat.storage.ReadStatus;
+import java.util.function.Consumer;
+
+/** The local replica of a partition, as leader or follower. Owned by its shard's event loop. */
+public interface Partition {
+    int ANY_EPOCH = -1;
+
+    PartitionId getId();
+
+    TopicInfo getTopic();
+
+    /** The source of leader hints. */
+    PartitionInfo getInfo();
+
+    /** Returns {@link PartitionError#NONE} if this replica leads in {@code leaderEpoch}, which may be {@link #ANY_EPOCH}. */
+    PartitionError checkLeader(int leaderEpoch);
+
+    /** Returns whether a handover is about to make this replica the leader, so that a request should wait briefly. */
+    boolean isLeadershipExpected();
+
+    /**
+     * Returns whether this replica leads and its epoch marker is committed. Until then, the high watermark may be lower
+     * than one that clients have seen.
+     */
+    boolean isMarkerCommitted();
+
+    /** Returns whether the replica was deleted or its directory failed. A closed replica serves nothing. */
+    boolean isClosed();
+
+    long getLogStartOffset();
+
+    /** On a follower, the part of the leader's high watermark that it has learned and received. */
+    long getHighWatermark();
+
+    long getLogEndOffset();
+
+    long getSizeBytes();
+
+    EpochHistory getEpochHistory();
+
+    /**
+     * Appends one validated batch, in call order, and completes when the high watermark covers it. Overwrites the batch's
+     * base offset and leader epoch, and does not use {@code source} after returning. Waits briefly for a handover or for
+     * memory. A duplicate from an idempotent producer completes with the original offset.
+     */
+    void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback);
+
+    /**
+     * Reads committed batches, in either role, from the one that contains {@code offset}, which is at least the log
+     * start offset. At or above the high watermark it reads nothing. After {@link ReadStatus#PENDING}, the listeners
+     * run when a retry is useful.
+     */
+    ReadStatus read(long offset, int maxBytes, boolean allowOversizedBatch, BatchSink sink);
+
+    /** See {@link io.runflat.storage.PartitionLog#findBatchByTimestamp}. */
+    void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);
+
+    void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback);
+
+    /**
+     * On the leader, raises the log start offset to {@code offset}, which is at most the high watermark. Completes once
+     * the new start offset is durable on every ISR member.
+     */
+    void advanceLogStartOffset(long offset, int timeoutMs, Consumer<PartitionError> callback);
+
+    /**
+     * Runs {@code listener} after a change of the high watermark, of {@link #isMarkerCommitted}, of the role or the leader
+     * epoch, after a pending read, and after closing. It never runs inside a call to this interface, and it runs after
+     * the callbacks of the appends that the change completed. It may call any method.
+     */
+    void addListener(Runnable listener);
+
+    void removeListener(Runnable listener);
+}

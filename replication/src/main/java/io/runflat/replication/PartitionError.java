@@ -1,0 +1,22 @@
+package io.runflat.replication;
+
+/** Why a replica did not serve a request. The names follow Kafka's error codes. */
+public enum PartitionError {
+    NONE,
+    /** After an append, the outcome is unknown: leadership ended before the batch was committed. */
+    NOT_LEADER_OR_FOLLOWER,
+    FENCED_LEADER_EPOCH,
+    UNKNOWN_LEADER_EPOCH,
+    /** Too few replicas are in sync. Nothing was appended. */
+    NOT_ENOUGH_REPLICAS,
+    /** Too few replicas are in sync. The batch was appended and may commit later. */
+    NOT_ENOUGH_REPLICAS_AFTER_APPEND,
+    /** The batch was appended and may commit later. */
+    REQUEST_TIMED_OUT,
+    /** The directory has failed, is full, or has no memory left. Nothing was appended. */
+    STORAGE_ERROR,
+    UNKNOWN_PRODUCER_ID,
+    INVALID_PRODUCER_EPOCH,
+    OUT_OF_ORDER_SEQUENCE_NUMBER,
+    OFFSET_OUT_OF_RANGE
+}

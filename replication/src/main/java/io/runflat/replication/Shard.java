@@ -1,0 +1,27 @@
+package io.runflat.replication;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.ClusterImage;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas that one event loop owns. Only {@link #getIndex} and {@link #getLoop} are thread-safe. */
+public interface Shard {
+    int getIndex();
+
+    EventLoop getLoop();
+
+    /** The image that this shard has applied. */
+    ClusterImage getImage();
+
+    /** Returns null if the broker holds no usable replica of the partition. */
+    @Nullable
+    Partition findPartition(PartitionId partitionId);
+
+    Collection<? extends Partition> getPartitions();
+
+    /** Invokes {@code listener} for each existing and future replica of this shard. */
+    void addReplicaListener(Consumer<Partition> listener);
+}

@@ -1,0 +1,18 @@
+package io.runflat.replication;
+
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.ClusterImage;
+import java.util.List;
+
+/** The broker's shards. Thread-safe. */
+public interface Shards {
+    List<? extends Shard> getShards();
+
+    /** The latest image. Every shard applies it before any task that is submitted after this call. */
+    ClusterImage getImage();
+
+    default Shard getShard(PartitionId partitionId) {
+        List<? extends Shard> shards = getShards();
+        return shards.get(partitionId.getShardIndex(shards.size()));
+    }
+}

@@ -1,0 +1,47 @@
+package io.runflat.storage;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One recovered entry of {@code log.dirs}, with its own write-ahead log (WAL), memory budget and health. Thread-safe.
+ *
+ * <p>Futures complete on an I/O thread, exceptionally if the directory fails. A directory in which recovery found that
+ * synced data was lost already has a new ID, and each of its logs is a state that the log once had, or empty.
+ */
+public interface DataDirectory {
+    long NO_FORMATION_ID = 0;
+
+    Path getPath();
+
+    DirectoryId getId();
+
+    /** The cluster formation that wrote the data, or {@link #NO_FORMATION_ID}. */
+    long getFormationId();
+
+    /** The highest durable value of {@link #recordMetadataVersion}, or 0. */
+    long getMetadataVersion();
+
+    /** The sequence number of the last durable WAL frame. Does not advance before {@link #start}. */
+    long getDurableSequence();
+
+    /** Derived from timestamps, so it answers during a stall. */
+    DirectoryHealth getHealth();
+
+    /** Durably replaces the ID with a random one and keeps the data. Allowed only before {@link #start}. */
+    CompletableFuture<Void> replaceId();
+
+    /** Durably stores {@code formationId}, then starts the WAL writer, checkpoints and retention. */
+    CompletableFuture<Void> start(long formationId);
+
+    /** Stores {@code version} with the next WAL frame, no later than any log operation that follows this call. */
+    void recordMetadataVersion(long version);
+
+    /** Returns the logs of one shard. The result belongs to that shard's event loop. */
+    LogStore getLogStore(int shardIndex);
+
+    /** Writes the pending WAL entries and closes the files. */
+    CompletableFuture<Void> close();
+}

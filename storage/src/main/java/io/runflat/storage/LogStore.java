@@ -1,0 +1,26 @@
+package io.runflat.storage;
+
+import io.runflat.common.PartitionId;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** The logs of one shard in one data directory. Owned by the shard's event loop. */
+public interface LogStore {
+    /** Returns a copy, in a deterministic order. */
+    Collection<PartitionLog> getLogs();
+
+    @Nullable
+    PartitionLog findLog(PartitionId partitionId);
+
+    /** Creates an empty log with unlimited retention. Touches no file. */
+    PartitionLog createLog(PartitionId partitionId);
+
+    /** Frees the log's memory and, within seconds, its files. Its pending lookups fail. */
+    void deleteLog(PartitionLog log);
+
+    /** Returns whether {@code sizeBytes} may be appended now: memory is available and the disk is not full or failed. */
+    boolean hasCapacity(int sizeBytes);
+
+    /** The size of this shard's appends that are not yet durable. */
+    long getUnsyncedBytes();
+}

@@ -1,0 +1,113 @@
+package io.runflat.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.BatchSink;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import java.util.function.Consumer;
+
+/**
+ * One replica's record batches and epoch markers. Owned by its shard's event loop, on which all callbacks run, never
+ * inline.
+ *
+ * <p>Invariant: {@code startOffset <= committedOffset <= endOffset}. A mutation is visible at once and reaches the WAL
+ * in call order. After a crash, the log is in a state no older than the one last reported durable, except that the
+ * committed and start offsets may be lower. Data at or above the committed offset is always in memory.
+ */
+public interface PartitionLog {
+    interface Listener {
+        /** The durable position advanced. */
+        void onDurableAdvanced();
+
+        /** A read that returned {@link ReadStatus#PENDING} may now have another result. */
+        void onReadReady();
+
+        /** A read found corrupt segment data in these committed offsets; see {@link #repairRange}. */
+        void onCorruptionFound(long startOffset, long endOffset);
+    }
+
+    PartitionId getPartitionId();
+
+    void setListener(Listener listener);
+
+    void setConfig(LogConfig config);
+
+    long getStartOffset();
+
+    long getCommittedOffset();
+
+    long getEndOffset();
+
+    /** The epoch of the last marker, or {@link LogPosition#NO_EPOCH}. */
+    int getEndEpoch();
+
+    /** With {@link #getDurableEpoch}, the end of the longest prefix of the current log that is on stable storage. */
+    long getDurableOffset();
+
+    int getDurableEpoch();
+
+    long getSizeBytes();
+
+    EpochHistory getEpochHistory();
+
+    ProducerHistory getProducerHistory();
+
+    default LogPosition getEndPosition() {
+        return new LogPosition(getEndEpoch(), getEndOffset());
+    }
+
+    /** Starts {@code epoch}, which is above {@link #getEndEpoch}. Needs no capacity. */
+    void appendMarker(int epoch);
+
+    /**
+     * Copies one valid batch whose base offset is {@link #getEndOffset} and whose leader epoch is {@link #getEndEpoch}.
+     * The caller has checked {@link LogStore#hasCapacity}.
+     */
+    void appendBatch(ByteBuf source, int index, int length);
+
+    /**
+     * Removes the batches at or above {@code position.offset()} and the markers above {@code position.epoch()}. The
+     * position is in this log and not below the committed offset. Lowers the durable position at once; writes that
+     * are in flight cannot raise it above the retained prefix.
+     */
+    void truncateTo(LogPosition position);
+
+    /** Declares that data below {@code offset}, a batch boundary, is never truncated. A lower value is ignored. */
+    void advanceCommittedOffset(long offset);
+
+    /**
+     * Hides the data below {@code offset}, which is at most the committed offset and may be inside a batch, and deletes
+     * whole segments below it. Runs {@code onDurable} once the new start offset survives a crash.
+     */
+    void advanceStartOffset(long offset, Runnable onDurable);
+
+    /** Describes the start of this log for {@link #resetTo} on a follower. */
+    LogSnapshot createSnapshot();
+
+    /**
+     * Atomically discards all data and continues from {@code snapshot.start()}. The durable position is {@link
+     * LogPosition#EMPTY} until the reset is durable.
+     */
+    void resetTo(LogSnapshot snapshot);
+
+    /**
+     * Passes to {@code sink} whole batches, from the one that contains {@code offset} up to {@code endOffset}
+     * (exclusive, a batch boundary), of at most {@code maxBytes} in total. May stop early where the cached data ends.
+     * Requires {@code startOffset <= offset <= endOffset <= getEndOffset()}, or {@code offset} inside the first batch.
+     *
+     * @param allowOversizedBatch whether the first batch is passed even if it exceeds {@code maxBytes}
+     */
+    ReadStatus read(long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink);
+
+    /** Finds the first committed batch that ends above {@code fromOffset} and has a maximum timestamp of at least {@code timestampMs}. */
+    void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);
+
+    /** Finds the first committed batch with the highest maximum timestamp. */
+    void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback);
+
+    /**
+     * Rewrites corrupt data with consecutive batches from a peer, which start at the start offset of a reported range
+     * and are copied before the call returns. Any part that remains corrupt is reported again by the next read.
+     */
+    void repairRange(ByteBuf batches);
+}

@@ -1,0 +1,21 @@
+package io.runflat.storage;
+
+/**
+ * A live view of the last five batches of each idempotent producer in a log, uncommitted ones included. It rolls back
+ * with truncation, outlives retention, and expires by broker time.
+ */
+public interface ProducerHistory {
+    /** Results of {@link #classifyBatch} that are not an offset. */
+    long NEXT_IN_SEQUENCE = -1;
+
+    long UNKNOWN_PRODUCER = -2;
+    long STALE_PRODUCER_EPOCH = -3;
+    long OUT_OF_ORDER_SEQUENCE = -4;
+
+    /**
+     * Returns the base offset of the original if the batch is a duplicate, and otherwise one of the constants. An unknown
+     * producer or a higher producer epoch is next in sequence only at sequence 0. Sequences wrap to 0 after {@link
+     * Integer#MAX_VALUE}. Changes no state.
+     */
+    long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount);
+}

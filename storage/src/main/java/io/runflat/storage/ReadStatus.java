@@ -1,0 +1,10 @@
+package io.runflat.storage;
+
+public enum ReadStatus {
+    /** The sink received zero or more batches. */
+    OK,
+    /** The first batch is not in memory. A disk read has started, and the log's listener is told when it ends. */
+    PENDING,
+    /** The first batch is corrupt or the directory has failed. */
+    FAILED
+}

@@ -1,0 +1,20 @@
+package io.runflat.transport;
+
+import io.netty.buffer.ByteBuf;
+
+/** An ordered stream of messages in each direction. The peer receives a prefix of what was sent. */
+public interface Connection {
+    int MAX_MESSAGE_SIZE = 128 * 1024 * 1024;
+
+    /** Returns an empty, growable buffer. Its reader index may be above zero, to leave space for the frame header. */
+    ByteBuf allocateMessage(int expectedSize);
+
+    /** Flushes a buffer from {@link #allocateMessage} and takes ownership of it. A closed connection drops it. */
+    void send(ByteBuf message);
+
+    /** Returns false while the outbound queue is above its limit. {@link #send} still accepts messages. */
+    boolean isWritable();
+
+    /** Idempotent. The local listener gets no further callback. */
+    void close();
+}
