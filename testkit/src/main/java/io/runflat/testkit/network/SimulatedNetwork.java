@@ -1,0 +1,134 @@
+package io.runflat.testkit.network;
+
+import io.runflat.common.Endpoint;
+import io.runflat.testkit.SimulatedProcess;
+import io.runflat.testkit.SimulationScheduler;
+import io.runflat.transport.Transport;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Behaves like TCP between nodes, each identified by its endpoint. A connection keeps its order, while different
+ * connections overtake each other. A blocked link holds messages and delivers them once it is unblocked.
+ */
+public final class SimulatedNetwork {
+    private record Link(Endpoint source, Endpoint destination) {}
+
+    private final SimulationScheduler scheduler;
+    private final RandomGenerator random;
+    private final Map<Endpoint, SimulatedTransport> transports = new HashMap<>();
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<SimulatedConnection> blockedSenders = new LinkedHashSet<>();
+    private long minDelayNanos = 50_000;
+    private long maxDelayNanos = 500_000;
+    private double spikeProbability;
+    private long maxSpikeNanos;
+    private int writabilityLimit = 1024 * 1024;
+
+    public SimulatedNetwork(SimulationScheduler scheduler) {
+        this.scheduler = scheduler;
+        this.random = scheduler.createRandom();
+    }
+
+    /** Listens at {@code endpoint} until {@code process} terminates. */
+    public Transport createTransport(SimulatedProcess process, Endpoint endpoint) {
+        SimulatedTransport transport = new SimulatedTransport(this, process, endpoint);
+        SimulatedTransport previous = transports.put(endpoint, transport);
+        if (previous != null && previous.getProcess().isRunning()) {
+            throw new IllegalStateException("Endpoint " + endpoint + " is in use by " + previous.getProcess());
+        }
+        resumeBlockedSenders();
+        return transport;
+    }
+
+    /** Sets the one-way delay; the default is 50 to 500 microseconds. Both bounds are inclusive. */
+    public void setDelayNanos(long minNanos, long maxNanos) {
+        minDelayNanos = minNanos;
+        maxDelayNanos = maxNanos;
+    }
+
+    /** Adds up to {@code maxNanos} to the delay of a message with {@code probability}, like a retransmission. */
+    public void setDelaySpikes(double probability, long maxNanos) {
+        spikeProbability = probability;
+        maxSpikeNanos = maxNanos;
+    }
+
+    /** A connection is not writable while its peer has not processed more than {@code byteCount} bytes. */
+    public void setWritabilityLimit(int byteCount) {
+        writabilityLimit = byteCount;
+    }
+
+    /** Blocks one direction. */
+    public void blockLink(Endpoint source, Endpoint destination) {
+        blockedLinks.add(new Link(source, destination));
+    }
+
+    public void unblockLink(Endpoint source, Endpoint destination) {
+        blockedLinks.remove(new Link(source, destination));
+        resumeBlockedSenders();
+    }
+
+    public void unblockAllLinks() {
+        blockedLinks.clear();
+        resumeBlockedSenders();
+    }
+
+    /** Resets each connection of {@code endpoint} with {@code probability}. Messages in flight may be lost. */
+    public void resetConnections(Endpoint endpoint, double probability) {
+        SimulatedTransport transport = transports.get(endpoint);
+        if (transport != null) {
+            for (SimulatedConnection connection : transport.getConnections()) {
+                if (random.nextDouble() < probability) {
+                    connection.reset();
+                }
+            }
+        }
+    }
+
+    /** Returns false if the link is blocked or {@code destination} has no power. */
+    public boolean isReachable(Endpoint source, Endpoint destination) {
+        SimulatedTransport transport = transports.get(destination);
+        return (transport == null || transport.hasPower())
+                && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, destination)));
+    }
+
+    /** Draws a one-way delay from the configured distribution. */
+    public long drawDelayNanos() {
+        long delayNanos = random.nextLong(minDelayNanos, maxDelayNanos + 1);
+        return random.nextDouble() < spikeProbability ? delayNanos + random.nextLong(maxSpikeNanos + 1) : delayNanos;
+    }
+
+    SimulationScheduler getScheduler() {
+        return scheduler;
+    }
+
+    RandomGenerator getRandom() {
+        return random;
+    }
+
+    int getWritabilityLimit() {
+        return writabilityLimit;
+    }
+
+    @Nullable
+    SimulatedTransport findRunningTransport(Endpoint endpoint) {
+        SimulatedTransport transport = transports.get(endpoint);
+        return transport != null && transport.getProcess().isRunning() ? transport : null;
+    }
+
+    void addBlockedSender(SimulatedConnection sender) {
+        blockedSenders.add(sender);
+    }
+
+    private void resumeBlockedSenders() {
+        List<SimulatedConnection> senders = List.copyOf(blockedSenders);
+        blockedSenders.clear();
+        senders.forEach(sender -> scheduler.scheduleNanos(drawDelayNanos(), sender::deliverPackets));
+    }
+}
