@@ -1,0 +1,100 @@
+package io.runflat.bench;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Stream;
+
+/** File operations that report failure as a {@link BenchException}. None follows symbolic links. */
+public final class LocalFiles {
+    private LocalFiles() {}
+
+    public static Path createDirectories(Path directory) {
+        try {
+            return Files.isDirectory(directory) ? directory : Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw new BenchException("Cannot create directory " + directory, e);
+        }
+    }
+
+    public static Path createTemporaryDirectory(Path parent, String prefix) {
+        try {
+            return Files.createTempDirectory(createDirectories(parent), prefix);
+        } catch (IOException e) {
+            throw new BenchException("Cannot create a directory in " + parent, e);
+        }
+    }
+
+    /** Replaces {@code file} atomically, so a concurrent reader sees the old or the new content. */
+    public static void replaceFile(Path file, String content) {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        try {
+            Files.writeString(temporaryFile, content);
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new BenchException("Cannot write " + file, e);
+        }
+    }
+
+    public static void writeProperties(Path file, Map<String, String> values) {
+        Properties properties = new Properties();
+        properties.putAll(values);
+        StringWriter text = new StringWriter();
+        try {
+            properties.store(text, null);
+        } catch (IOException e) {
+            throw new BenchException("Cannot format " + file, e);
+        }
+        // A colon needs no escape in a value, and listener addresses are easier to read without it.
+        replaceFile(file, text.toString().replace("\\:", ":"));
+    }
+
+    public static Properties readProperties(Path file) {
+        try (Reader reader = Files.newBufferedReader(file)) {
+            Properties properties = new Properties();
+            properties.load(reader);
+            return properties;
+        } catch (IOException | IllegalArgumentException e) {
+            throw new BenchException("Cannot read " + file, e);
+        }
+    }
+
+    /** Deletes a file or a directory with its content, if it exists. */
+    public static void deleteTree(Path root) {
+        try {
+            for (Path path : listTree(root).reversed()) {
+                Files.deleteIfExists(path);
+            }
+        } catch (IOException e) {
+            throw new BenchException("Cannot delete " + root, e);
+        }
+    }
+
+    /** Replaces {@code target} with a copy of {@code source}. */
+    public static void copyTree(Path source, Path target) {
+        deleteTree(target);
+        try {
+            for (Path path : listTree(source)) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        } catch (IOException e) {
+            throw new BenchException("Cannot copy " + source + " to " + target, e);
+        }
+    }
+
+    private static List<Path> listTree(Path root) throws IOException {
+        if (!Files.exists(root)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.toList();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.runflat.bench;
+
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** Bounded waits. An interrupt ends each of them with a {@link BenchException}. */
+public final class Waits {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private Waits() {}
+
+    /** Returns whether {@code condition} became true within {@code timeout}. */
+    public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNs >= 0) {
+                return false;
+            }
+            sleepFor(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    /** Returns whether {@code process} exited within {@code timeout}. */
+    public static boolean waitUntilExit(Process process, Duration timeout) {
+        try {
+            return process.waitFor(timeout);
+        } catch (InterruptedException e) {
+            throw restoreInterrupt(e);
+        }
+    }
+
+    public static void sleepFor(Duration duration) {
+        try {
+            Thread.sleep(duration);
+        } catch (InterruptedException e) {
+            throw restoreInterrupt(e);
+        }
+    }
+
+    public static BenchException restoreInterrupt(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new BenchException("The wait was interrupted", cause);
+    }
+}

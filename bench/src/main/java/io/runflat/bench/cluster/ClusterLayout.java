@@ -1,0 +1,114 @@
+package io.runflat.bench.cluster;
+
+import io.runflat.bench.BenchException;
+import io.runflat.bench.LocalFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * The part of a cluster's configuration that is fixed when its directory is first used.
+ *
+ * <p>Brokers have IDs from 1 and controllers from {@link #FIRST_CONTROLLER_ID}. Ports are consecutive from {@code
+ * basePort}: client listeners, then inter-broker listeners, then controllers.
+ */
+public record ClusterLayout(Path directory, String clusterId, int brokerCount, int controllerCount, int basePort) {
+    public static final int FIRST_CONTROLLER_ID = 1001;
+
+    private static final String FILE_NAME = "cluster.properties";
+    private static final int MAX_CONTROLLER_COUNT = 9;
+    private static final int MAX_PORT = 65_535;
+
+    public ClusterLayout {
+        checkRange("The broker count", brokerCount, FIRST_CONTROLLER_ID - 1);
+        checkRange("The controller count", controllerCount, MAX_CONTROLLER_COUNT);
+        checkRange("The base port", basePort, MAX_PORT + 1 - getPortCount(brokerCount, controllerCount));
+    }
+
+    /** Creates a layout with a new cluster ID. A {@code basePort} of 0 selects free ports. */
+    static ClusterLayout createLayout(Path directory, int brokerCount, int controllerCount, int basePort) {
+        int firstPort = basePort != 0 ? basePort : findFreePorts(getPortCount(brokerCount, controllerCount));
+        return new ClusterLayout(directory, Uuid.randomUuid().toString(), brokerCount, controllerCount, firstPort);
+    }
+
+    public static Optional<ClusterLayout> loadLayout(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        Properties properties = LocalFiles.readProperties(file);
+        try {
+            return Optional.of(new ClusterLayout(
+                    directory.toAbsolutePath().normalize(),
+                    properties.getProperty("cluster.id", ""),
+                    Integer.parseInt(properties.getProperty("brokers", "")),
+                    Integer.parseInt(properties.getProperty("controllers", "")),
+                    Integer.parseInt(properties.getProperty("base.port", ""))));
+        } catch (NumberFormatException e) {
+            throw new BenchException(file + " must hold integers for brokers, controllers and base.port", e);
+        }
+    }
+
+    void saveLayout() {
+        LocalFiles.writeProperties(
+                LocalFiles.createDirectories(directory).resolve(FILE_NAME),
+                Map.of(
+                        "cluster.id", clusterId,
+                        "brokers", Integer.toString(brokerCount),
+                        "controllers", Integer.toString(controllerCount),
+                        "base.port", Integer.toString(basePort)));
+    }
+
+    /** Returns the controllers, then the brokers. */
+    public List<Node> listNodes() {
+        List<Node> nodes = new ArrayList<>();
+        for (int index = 0; index < controllerCount; index++) {
+            int port = basePort + 2 * brokerCount + index;
+            nodes.add(new Node(FIRST_CONTROLLER_ID + index, false, port, port, directory));
+        }
+        for (int index = 0; index < brokerCount; index++) {
+            nodes.add(new Node(1 + index, true, basePort + index, basePort + brokerCount + index, directory));
+        }
+        return nodes;
+    }
+
+    static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(Node.HOST), port));
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Searches below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
+    private static int findFreePorts(int portCount) {
+        return ThreadLocalRandom.current()
+                .ints(100, 10_000, 18_000)
+                .filter(first -> IntStream.range(first, first + portCount).allMatch(ClusterLayout::isPortFree))
+                .findFirst()
+                .orElseThrow(() -> new BenchException("Found no " + portCount + " consecutive free ports"));
+    }
+
+    private static int getPortCount(int brokerCount, int controllerCount) {
+        return 2 * brokerCount + controllerCount;
+    }
+
+    private static void checkRange(String name, int value, int maximum) {
+        if (value < 1 || value > maximum) {
+            throw new BenchException(name + " must be between 1 and " + maximum + ", but is " + value);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.runflat.bench.cluster;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Settings of a {@link LocalCluster}. Properties, JVM options and CPU lists are read at every node start. */
+public final class ClusterOptions {
+    private record Property(Predicate<Node> selector, String key, String value) {}
+
+    private record JvmOption(Predicate<Node> selector, String option) {}
+
+    private static final int DEFAULT_REPLICA_COUNT = 3;
+
+    final Path directory;
+    int brokerCount = 3;
+    int controllerCount = 3;
+    int basePort;
+    boolean isDetached;
+    Duration startTimeout = Duration.ofSeconds(90);
+
+    private final List<Property> properties = new ArrayList<>();
+    private final List<JvmOption> jvmOptions = new ArrayList<>();
+    private final Map<Integer, String> cpuLists = new HashMap<>();
+    private boolean hasFaultInjection = true;
+    private @Nullable NodeLauncher launcher;
+
+    /** Defaults: 3 brokers, 3 controllers, free ports, fault injection enabled. */
+    public ClusterOptions(Path directory) {
+        this.directory = directory.toAbsolutePath().normalize();
+    }
+
+    public ClusterOptions setBrokerCount(int brokerCount) {
+        this.brokerCount = brokerCount;
+        return this;
+    }
+
+    public ClusterOptions setControllerCount(int controllerCount) {
+        this.controllerCount = controllerCount;
+        return this;
+    }
+
+    /** Sets the first port; 0 selects free ports. */
+    public ClusterOptions setBasePort(int basePort) {
+        this.basePort = basePort;
+        return this;
+    }
+
+    /** Detached nodes outlive this JVM. Others are killed when it exits. */
+    public ClusterOptions setDetached(boolean isDetached) {
+        this.isDetached = isDetached;
+        return this;
+    }
+
+    public ClusterOptions setFaultInjection(boolean isEnabled) {
+        this.hasFaultInjection = isEnabled;
+        return this;
+    }
+
+    public ClusterOptions setStartTimeout(Duration startTimeout) {
+        this.startTimeout = startTimeout;
+        return this;
+    }
+
+    public ClusterOptions setLauncher(NodeLauncher launcher) {
+        this.launcher = launcher;
+        return this;
+    }
+
+    /** Sets a property on every node, replacing a generated one. */
+    public ClusterOptions setProperty(String key, String value) {
+        return setProperty(_ -> true, key, value);
+    }
+
+    /** Sets a property on the selected nodes, for example {@code Node::isBroker}. */
+    public ClusterOptions setProperty(Predicate<Node> selector, String key, String value) {
+        properties.add(new Property(selector, key, value));
+        return this;
+    }
+
+    public ClusterOptions addJvmOption(Predicate<Node> selector, String option) {
+        jvmOptions.add(new JvmOption(selector, option));
+        return this;
+    }
+
+    /** Pins a node with {@code taskset} to a list such as {@code 0-1}. */
+    public ClusterOptions setCpuList(int nodeId, String cpuList) {
+        cpuLists.put(nodeId, cpuList);
+        return this;
+    }
+
+    NodeLauncher getLauncher() {
+        return launcher != null ? launcher : RunflatLauncher.findLauncher();
+    }
+
+    Optional<String> findCpuList(Node node) {
+        return Optional.ofNullable(cpuLists.get(node.id()));
+    }
+
+    List<String> getJvmOptions(Node node) {
+        return jvmOptions.stream()
+                .filter(option -> option.selector().test(node))
+                .map(JvmOption::option)
+                .toList();
+    }
+
+    Map<String, String> buildProperties(ClusterLayout layout, Node node) {
+        Map<String, String> values = new TreeMap<>();
+        values.put("process.roles", node.getRole());
+        values.put("node.id", Integer.toString(node.id()));
+        values.put("cluster.id", layout.clusterId());
+        values.put("log.dirs", node.getDataDirectory().toString());
+        values.put("controller.listener.names", "CONTROLLER");
+        values.put("listener.security.protocol.map", "CLIENT:PLAINTEXT,INTERNAL:PLAINTEXT,CONTROLLER:PLAINTEXT");
+        values.put(
+                "controller.quorum.voters",
+                layout.listNodes().stream()
+                        .filter(peer -> !peer.isBroker())
+                        .map(peer -> peer.id() + "@" + peer.getAddress())
+                        .collect(Collectors.joining(",")));
+        if (node.isBroker()) {
+            String listeners = "CLIENT://" + node.getAddress() + ",INTERNAL://" + Node.HOST + ":" + node.internalPort();
+            values.put("listeners", listeners);
+            values.put("advertised.listeners", listeners);
+            values.put("inter.broker.listener.name", "INTERNAL");
+        } else {
+            values.put("listeners", "CONTROLLER://" + node.getAddress());
+        }
+        if (layout.brokerCount() < DEFAULT_REPLICA_COUNT) {
+            String replicaCount = Integer.toString(layout.brokerCount());
+            values.put("default.replication.factor", replicaCount);
+            values.put("offsets.topic.replication.factor", replicaCount);
+            values.put("min.insync.replicas", replicaCount);
+        }
+        if (hasFaultInjection) {
+            values.put(
+                    "fault.injection.control.file", node.getFaultControlFile().toString());
+        }
+        properties.stream()
+                .filter(property -> property.selector().test(node))
+                .forEach(property -> values.put(property.key(), property.value()));
+        return values;
+    }
+}

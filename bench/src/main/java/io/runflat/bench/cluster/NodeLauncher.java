@@ -1,0 +1,12 @@
+package io.runflat.bench.cluster;
+
+import java.util.List;
+
+/** What differs between the systems that a {@link LocalCluster} can run. */
+public interface NodeLauncher {
+    /** Prepares the data directory if the system needs that, and returns a command that execs the node. */
+    ProcessBuilder prepareProcess(ClusterLayout layout, Node node, List<String> jvmOptions);
+
+    /** Returns the text that the node prints once it is serving. */
+    String getReadyText(Node node);
+}
