@@ -17,6 +17,7 @@ import java.util.List;
  * @param handoverTarget the ISR member for which the leader is asked to drain, or {@link #NO_BROKER}
  * @param recovering whether replicas must report their positions for a recovery election
  * @param forcedElectionEpoch the last leader epoch that began with a forced, possibly lossy election, or -1
+ * @param addingReplicas the replicas that the partition did not have before the current reassignment
  */
 public record PartitionInfo(
         List<Integer> replicas,
@@ -30,8 +31,46 @@ public record PartitionInfo(
         int recoveryMinInsyncReplicas,
         int handoverTarget,
         boolean recovering,
-        int forcedElectionEpoch) {
+        int forcedElectionEpoch,
+        List<Integer> addingReplicas) {
     public static final int NO_BROKER = -1;
+
+    /** Creates a partition without {@code addingReplicas}. */
+    public PartitionInfo(
+            List<Integer> replicas,
+            List<DirectoryId> directories,
+            List<Integer> targetReplicas,
+            List<Integer> isr,
+            int leader,
+            int leaderEpoch,
+            int partitionEpoch,
+            int minInsyncReplicas,
+            int recoveryMinInsyncReplicas,
+            int handoverTarget,
+            boolean recovering,
+            int forcedElectionEpoch) {
+        this(
+                replicas,
+                directories,
+                targetReplicas,
+                isr,
+                leader,
+                leaderEpoch,
+                partitionEpoch,
+                minInsyncReplicas,
+                recoveryMinInsyncReplicas,
+                handoverTarget,
+                recovering,
+                forcedElectionEpoch,
+                List.of());
+    }
+
+    /** Returns the replicas that the current reassignment drops. */
+    public List<Integer> getRemovingReplicas() {
+        return targetReplicas.isEmpty()
+                ? List.of()
+                : replicas.stream().filter(id -> !targetReplicas.contains(id)).toList();
+    }
 
     public DirectoryId getDirectoryId(int brokerId) {
         int index = replicas.indexOf(brokerId);

@@ -1,11 +1,16 @@
 package io.runflat.metadata;
 
+import java.util.Collections;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * The effective settings of a topic. Its {@code min.insync.replicas} is in each {@link PartitionInfo}.
+ * The effective settings of a topic. Its {@code min.insync.replicas}, capped at the replica count, is in each {@link
+ * PartitionInfo}.
  *
  * @param overrides the settings given for this topic, by their Kafka names
+ * @param brokerDefaults the defaults from the configuration of the broker that created the topic, by the same names
  */
 public record TopicConfig(
         long retentionMs,
@@ -14,4 +19,67 @@ public record TopicConfig(
         long segmentMs,
         int maxMessageBytes,
         boolean logAppendTime,
-        Map<String, String> overrides) {}
+        Map<String, String> overrides,
+        Map<String, String> brokerDefaults) {
+    public static final TopicConfig DEFAULT = create(Map.of(), Map.of());
+
+    /** Where an effective value comes from, in order of precedence. */
+    public enum Source {
+        TOPIC,
+        BROKER,
+        DEFAULT
+    }
+
+    /** Creates a configuration without broker defaults. */
+    public TopicConfig(
+            long retentionMs,
+            long retentionBytes,
+            long segmentBytes,
+            long segmentMs,
+            int maxMessageBytes,
+            boolean logAppendTime,
+            Map<String, String> overrides) {
+        this(retentionMs, retentionBytes, segmentBytes, segmentMs, maxMessageBytes, logAppendTime, overrides, Map.of());
+    }
+
+    /** @throws IllegalArgumentException with a message for the user if a name or a value is invalid or not supported */
+    public static TopicConfig create(Map<String, String> overrides, Map<String, String> brokerDefaults) {
+        Map<String, String> topic = normalizeValues(overrides);
+        Map<String, String> broker = normalizeValues(brokerDefaults);
+        return new TopicConfig(
+                Long.parseLong(resolveValue(TopicSetting.RETENTION_MS, topic, broker)),
+                Long.parseLong(resolveValue(TopicSetting.RETENTION_BYTES, topic, broker)),
+                Long.parseLong(resolveValue(TopicSetting.SEGMENT_BYTES, topic, broker)),
+                Long.parseLong(resolveValue(TopicSetting.SEGMENT_MS, topic, broker)),
+                Integer.parseInt(resolveValue(TopicSetting.MAX_MESSAGE_BYTES, topic, broker)),
+                resolveValue(TopicSetting.MESSAGE_TIMESTAMP_TYPE, topic, broker).equals("LogAppendTime"),
+                topic,
+                broker);
+    }
+
+    public String getValue(TopicSetting setting) {
+        return resolveValue(setting, overrides, brokerDefaults);
+    }
+
+    public Source getSource(TopicSetting setting) {
+        if (overrides.containsKey(setting.getName())) {
+            return Source.TOPIC;
+        }
+        return brokerDefaults.containsKey(setting.getName()) ? Source.BROKER : Source.DEFAULT;
+    }
+
+    /** Returns the effective {@code min.insync.replicas} of a partition with {@code replicaCount} replicas. */
+    public int getMinInsyncReplicas(int replicaCount) {
+        return Math.min(Integer.parseInt(getValue(TopicSetting.MIN_INSYNC_REPLICAS)), replicaCount);
+    }
+
+    private static String resolveValue(TopicSetting setting, Map<String, String> topic, Map<String, String> broker) {
+        return topic.getOrDefault(setting.getName(), broker.getOrDefault(setting.getName(), setting.getDefaultValue()));
+    }
+
+    private static Map<String, String> normalizeValues(Map<String, String> values) {
+        SortedMap<String, String> normalized = new TreeMap<>(values);
+        normalized.replaceAll((name, value) -> TopicSetting.getByName(name).normalizeValue(value));
+        return Collections.unmodifiableSortedMap(normalized);
+    }
+}

@@ -2,10 +2,12 @@ package io.runflat.controller.protocol;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import io.runflat.common.codec.WireTag;
 import java.util.Collections;
 import java.util.List;
 
 /** A leader's proposals. Each one is validated and applied on its own, and raises its partition epoch if accepted. */
+@WireTag(2)
 public record AlterPartitionsRequest(int brokerId, long brokerEpoch, List<Proposal> proposals)
         implements ControllerRequest<AlterPartitionsRequest.Response> {
 
@@ -15,7 +17,12 @@ public record AlterPartitionsRequest(int brokerId, long brokerEpoch, List<Propos
         /** The leader has drained: elects the handover target. The ISR is unchanged. */
         COMPLETE_HANDOVER,
         /** Replaces the replicas with the target replicas. The ISR is a subset of them; a removed leader is replaced. */
-        COMPLETE_REASSIGNMENT
+        COMPLETE_REASSIGNMENT,
+        /**
+         * Every committed record is durable on {@code minInsyncReplicas} ISR members, so recovery may rely on that many.
+         * The ISR is unchanged.
+         */
+        CONFIRM_MIN_INSYNC_REPLICAS
     }
 
     /** {@code admissions} has one element for each member of {@code isr} that is not in the committed ISR. */

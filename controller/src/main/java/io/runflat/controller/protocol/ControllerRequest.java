@@ -1,7 +1,18 @@
 package io.runflat.controller.protocol;
 
-/** A request whose response has type {@code R}. */
-public interface ControllerRequest<R> {
+/** A request whose response is a record of type {@code R}. */
+public sealed interface ControllerRequest<R>
+        permits AllocateProducerIdsRequest,
+                AlterPartitionsRequest,
+                AlterReassignmentsRequest,
+                AlterTopicConfigsRequest,
+                CreatePartitionsRequest,
+                CreateTopicsRequest,
+                DeleteTopicsRequest,
+                DescribeQuorumRequest,
+                ElectLeadersRequest,
+                RegisterBrokerRequest,
+                ReportPositionsRequest {
     /** Creates the response for a request that was refused as a whole or whose outcome is unknown. */
     R createErrorResponse(ControllerError error);
 }

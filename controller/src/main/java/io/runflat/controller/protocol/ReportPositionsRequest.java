@@ -3,12 +3,14 @@ package io.runflat.controller.protocol;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.common.codec.WireTag;
 import java.util.List;
 
 /**
  * A replica's answers to recovery elections. The controller keeps them only in memory, so a broker repeats them while a
  * partition is recovering.
  */
+@WireTag(3)
 public record ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer> answers)
         implements ControllerRequest<ReportPositionsRequest.Response> {
 

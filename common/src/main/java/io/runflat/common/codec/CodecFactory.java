@@ -1,0 +1,214 @@
+package io.runflat.common.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.MalformedDataException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the {@link ValueCodec} of a type by reflection. */
+final class CodecFactory {
+    private static final Map<Class<?>, ValueCodec> SCALARS = createScalarCodecs();
+
+    private final Set<Class<?>> enclosingRecords = new HashSet<>();
+
+    private record FunctionCodec(BiConsumer<Object, ByteBuf> writer, Function<Decoder, Object> reader)
+            implements ValueCodec {
+        @Override
+        public void write(Object value, ByteBuf output) {
+            writer.accept(value, output);
+        }
+
+        @Override
+        public Object read(Decoder decoder) {
+            return reader.apply(decoder);
+        }
+    }
+
+    ValueCodec createCodec(Type type) {
+        return switch (type) {
+            case Class<?> scalar when SCALARS.containsKey(scalar) -> Objects.requireNonNull(SCALARS.get(scalar));
+            case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType.getEnumConstants());
+            case Class<?> recordType when recordType.isRecord() -> createRecordCodec(recordType);
+            case Class<?> sealedType when sealedType.isSealed() -> createSealedCodec(sealedType);
+            case ParameterizedType generic ->
+                createGenericCodec(generic.getRawType(), generic.getActualTypeArguments());
+            default -> throw new IllegalArgumentException("Type " + type.getTypeName() + " has no binary format");
+        };
+    }
+
+    private ValueCodec createGenericCodec(Type rawType, Type[] arguments) {
+        if (rawType.equals(List.class)) {
+            return createListCodec(createCodec(arguments[0]));
+        }
+        if (rawType.equals(Map.class) || rawType.equals(SortedMap.class)) {
+            if (!(arguments[0] instanceof Class<?> keyType && Comparable.class.isAssignableFrom(keyType))) {
+                throw new IllegalArgumentException("Map key " + arguments[0].getTypeName() + " is not Comparable");
+            }
+            return createMapCodec(createCodec(keyType), createCodec(arguments[1]));
+        }
+        return createCodec(rawType);
+    }
+
+    private ValueCodec createRecordCodec(Class<?> type) {
+        if (!enclosingRecords.add(type)) {
+            throw new IllegalArgumentException("Record " + type.getName() + " is recursive");
+        }
+        RecordComponent[] declarations = type.getRecordComponents();
+        List<RecordCodec.Component> components = new ArrayList<>();
+        for (RecordComponent declaration : declarations) {
+            Method accessor = declaration.getAccessor();
+            accessor.setAccessible(true);
+            boolean nullable = declaration.getAnnotatedType().isAnnotationPresent(Nullable.class);
+            components.add(new RecordCodec.Component(accessor, nullable, createCodec(declaration.getGenericType())));
+        }
+        enclosingRecords.remove(type);
+        try {
+            Constructor<?> constructor = type.getDeclaredConstructor(
+                    Arrays.stream(declarations).map(RecordComponent::getType).toArray(Class<?>[]::new));
+            constructor.setAccessible(true);
+            return new RecordCodec(constructor, List.copyOf(components));
+        } catch (NoSuchMethodException e) {
+            throw new IllegalStateException("Record " + type.getName() + " has no canonical constructor", e);
+        }
+    }
+
+    private ValueCodec createSealedCodec(Class<?> type) {
+        Map<Class<?>, Integer> tags = new HashMap<>();
+        Map<Integer, ValueCodec> codecs = new HashMap<>();
+        for (Class<?> subtype : type.getPermittedSubclasses()) {
+            WireTag tag = subtype.getAnnotation(WireTag.class);
+            if (tag == null || !subtype.isRecord() || codecs.containsKey(tag.value())) {
+                throw new IllegalArgumentException(subtype.getName() + " must be a record with a unique @WireTag");
+            }
+            tags.put(subtype, tag.value());
+            codecs.put(tag.value(), createRecordCodec(subtype));
+        }
+        return new FunctionCodec(
+                (value, output) -> {
+                    int tag = Objects.requireNonNull(tags.get(value.getClass()));
+                    ValueCodec.writeNumber(tag, output);
+                    Objects.requireNonNull(codecs.get(tag)).write(value, output);
+                },
+                decoder -> {
+                    int tag = (int) decoder.readNumber(Integer.MIN_VALUE, Integer.MAX_VALUE);
+                    ValueCodec codec = codecs.get(tag);
+                    if (codec == null) {
+                        throw new MalformedDataException(type.getSimpleName() + " has no subtype with tag " + tag);
+                    }
+                    return codec.read(decoder);
+                });
+    }
+
+    private static ValueCodec createEnumCodec(Object[] constants) {
+        return new FunctionCodec(
+                (value, output) -> ValueCodec.writeNumber(((Enum<?>) value).ordinal(), output),
+                decoder -> constants[(int) decoder.readNumber(0, constants.length - 1)]);
+    }
+
+    private static ValueCodec createListCodec(ValueCodec elementCodec) {
+        return new FunctionCodec(
+                (value, output) -> {
+                    List<?> elements = (List<?>) value;
+                    ValueCodec.writeNumber(elements.size(), output);
+                    for (Object element : elements) {
+                        elementCodec.write(element, output);
+                    }
+                },
+                decoder -> {
+                    Object[] elements = new Object[decoder.readLength()];
+                    for (int index = 0; index < elements.length; index++) {
+                        elements[index] = elementCodec.read(decoder);
+                    }
+                    return List.of(elements);
+                });
+    }
+
+    private static ValueCodec createMapCodec(ValueCodec keyCodec, ValueCodec valueCodec) {
+        return new FunctionCodec(
+                (value, output) -> {
+                    SortedMap<Object, Object> entries = new TreeMap<>((Map<?, ?>) value);
+                    ValueCodec.writeNumber(entries.size(), output);
+                    entries.forEach((entryKey, entryValue) -> {
+                        keyCodec.write(entryKey, output);
+                        valueCodec.write(entryValue, output);
+                    });
+                },
+                decoder -> {
+                    SortedMap<Object, Object> entries = new TreeMap<>();
+                    for (int remainingCount = decoder.readLength(); remainingCount > 0; remainingCount--) {
+                        if (entries.put(keyCodec.read(decoder), valueCodec.read(decoder)) != null) {
+                            throw new MalformedDataException("Map has a duplicate key");
+                        }
+                    }
+                    return Collections.unmodifiableSortedMap(entries);
+                });
+    }
+
+    private static Map<Class<?>, ValueCodec> createScalarCodecs() {
+        Map<Class<?>, ValueCodec> codecs = new HashMap<>();
+        codecs.put(
+                Boolean.class,
+                new FunctionCodec((value, output) -> output.writeBoolean((Boolean) value), Decoder::readBoolean));
+        codecs.put(Byte.class, createNumberCodec(Byte.MIN_VALUE, Byte.MAX_VALUE, value -> (byte) value));
+        codecs.put(Short.class, createNumberCodec(Short.MIN_VALUE, Short.MAX_VALUE, value -> (short) value));
+        codecs.put(Integer.class, createNumberCodec(Integer.MIN_VALUE, Integer.MAX_VALUE, value -> (int) value));
+        codecs.put(Long.class, createNumberCodec(Long.MIN_VALUE, Long.MAX_VALUE, value -> value));
+        codecs.put(boolean.class, codecs.get(Boolean.class));
+        codecs.put(byte.class, codecs.get(Byte.class));
+        codecs.put(short.class, codecs.get(Short.class));
+        codecs.put(int.class, codecs.get(Integer.class));
+        codecs.put(long.class, codecs.get(Long.class));
+        codecs.put(
+                byte[].class,
+                new FunctionCodec((value, output) -> writeBytes((byte[]) value, output), Decoder::readBytes));
+        codecs.put(
+                String.class,
+                new FunctionCodec(
+                        (value, output) -> writeBytes(((String) value).getBytes(UTF_8), output),
+                        CodecFactory::readString));
+        return codecs;
+    }
+
+    private static ValueCodec createNumberCodec(long minimum, long maximum, LongFunction<Object> converter) {
+        return new FunctionCodec(
+                (value, output) -> ValueCodec.writeNumber(((Number) value).longValue(), output),
+                decoder -> converter.apply(decoder.readNumber(minimum, maximum)));
+    }
+
+    private static void writeBytes(byte[] bytes, ByteBuf output) {
+        ValueCodec.writeNumber(bytes.length, output);
+        output.writeBytes(bytes);
+    }
+
+    private static String readString(Decoder decoder) {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(decoder.readBytes()))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new MalformedDataException("String is not valid UTF-8", e);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.runflat.common.codec;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.MalformedDataException;
+
+/** Reads primitive values, never past the end of the innermost record. */
+final class Decoder {
+    private final ByteBuf input;
+    private int endIndex;
+
+    Decoder(ByteBuf input) {
+        this.input = input;
+        this.endIndex = input.writerIndex();
+    }
+
+    int getRemainingBytes() {
+        return endIndex - input.readerIndex();
+    }
+
+    boolean readBoolean() {
+        int value = readUnsignedByte();
+        if (value > 1) {
+            throw new MalformedDataException("Boolean has value " + value);
+        }
+        return value == 1;
+    }
+
+    /** Reads a zigzag varint in the inclusive range. */
+    long readNumber(long minimum, long maximum) {
+        long bits = 0;
+        for (int shift = 0; ; shift += 7) {
+            int nextByte = readUnsignedByte();
+            if (shift == 63 && nextByte > 1) {
+                throw new MalformedDataException("Varint exceeds 64 bits");
+            }
+            bits |= (nextByte & 0x7FL) << shift;
+            if (nextByte < 0x80) {
+                break;
+            }
+        }
+        long value = (bits >>> 1) ^ -(bits & 1);
+        if (value < minimum || value > maximum) {
+            throw new MalformedDataException("Value " + value + " is outside [" + minimum + ", " + maximum + "]");
+        }
+        return value;
+    }
+
+    /** Reads a byte or element count. The remaining bytes bound both. */
+    int readLength() {
+        int length = (int) readNumber(0, Integer.MAX_VALUE);
+        if (length > getRemainingBytes()) {
+            throw new MalformedDataException(
+                    "Length " + length + " exceeds " + getRemainingBytes() + " remaining bytes");
+        }
+        return length;
+    }
+
+    byte[] readBytes() {
+        byte[] bytes = new byte[readLength()];
+        input.readBytes(bytes);
+        return bytes;
+    }
+
+    /** Returns the argument for the matching {@link #endRecord}. */
+    int beginRecord() {
+        int outerEndIndex = endIndex;
+        int length = readLength();
+        endIndex = input.readerIndex() + length;
+        return outerEndIndex;
+    }
+
+    /** Skips the components that a later version appended. */
+    void endRecord(int outerEndIndex) {
+        input.readerIndex(endIndex);
+        endIndex = outerEndIndex;
+    }
+
+    private int readUnsignedByte() {
+        if (getRemainingBytes() == 0) {
+            throw new MalformedDataException("Value is truncated at index " + endIndex);
+        }
+        return input.readUnsignedByte();
+    }
+}

@@ -1,0 +1,76 @@
+package io.runflat.common.codec;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.MalformedDataException;
+
+/**
+ * Encodes a record, or a sealed interface of records, in a format that is derived from its declaration. Thread-safe.
+ *
+ * <pre>
+ * boolean              one byte, 0 or 1
+ * byte to long         zigzag varint
+ * String, byte[]       length, then the UTF-8 or raw bytes
+ * enum                 ordinal
+ * List                 size, then the elements
+ * Map, SortedMap       size, then the entries in ascending order of their Comparable keys
+ * record               length, then the components in order
+ * sealed interface     the record's {@link WireTag}, then the record
+ * nullable component   a boolean for presence, then the value
+ * </pre>
+ *
+ * <p>A later version may append enum constants, add tags, and append {@code @Nullable} components to a record: an older
+ * reader skips those components, and a newer reader gets null for them. Recursive types are refused, so decoding needs
+ * bounded stack, and its memory is proportional to the input. Decoded collections are unmodifiable.
+ */
+public final class MessageCodec<T> {
+    private static final ClassValue<ValueCodec> CODECS = new ClassValue<>() {
+        @Override
+        protected ValueCodec computeValue(Class<?> type) {
+            return new CodecFactory().createCodec(type);
+        }
+    };
+
+    private final Class<T> type;
+    private final ValueCodec codec;
+
+    private MessageCodec(Class<T> type) {
+        this.type = type;
+        this.codec = CODECS.get(type);
+    }
+
+    /** @throws IllegalArgumentException if {@code type} contains a type that has no format */
+    public static <T> MessageCodec<T> create(Class<T> type) {
+        return new MessageCodec<>(type);
+    }
+
+    /** Appends {@code message} to {@code output}. */
+    public void encode(T message, ByteBuf output) {
+        codec.write(message, output);
+    }
+
+    public byte[] encode(T message) {
+        ByteBuf output = Unpooled.buffer();
+        encode(message, output);
+        return ByteBufUtil.getBytes(output);
+    }
+
+    /**
+     * Consumes all readable bytes of {@code input}. The result does not refer to the buffer.
+     *
+     * @throws MalformedDataException unless the bytes are exactly one message
+     */
+    public T decode(ByteBuf input) {
+        Decoder decoder = new Decoder(input);
+        Object message = codec.read(decoder);
+        if (decoder.getRemainingBytes() > 0) {
+            throw new MalformedDataException(decoder.getRemainingBytes() + " bytes follow " + type.getSimpleName());
+        }
+        return type.cast(message);
+    }
+
+    public T decode(byte[] bytes) {
+        return decode(Unpooled.wrappedBuffer(bytes));
+    }
+}

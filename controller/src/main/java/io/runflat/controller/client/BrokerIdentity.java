@@ -1,0 +1,19 @@
+package io.runflat.controller.client;
+
+import io.runflat.common.Endpoint;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a broker registers with the controller.
+ *
+ * @param listeners advertised endpoints by listener name
+ * @param internalEndpoint where peers and controllers reach the broker's transport
+ */
+public record BrokerIdentity(
+        int brokerId,
+        String clusterId,
+        @Nullable String rack,
+        Map<String, Endpoint> listeners,
+        Endpoint internalEndpoint,
+        int shardCount) {}

@@ -1,0 +1,29 @@
+package io.runflat.controller.protocol;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.codec.WireTag;
+import java.util.List;
+import java.util.Map;
+
+/** Asks for the active controller's view of the quorum and of the brokers' sessions. */
+@WireTag(11)
+public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuorumRequest.Response> {
+
+    /** {@code silenceMs} is the time since the last heartbeat, or since the controller became active. */
+    public record BrokerSession(int brokerId, boolean fenced, long appliedVersion, long silenceMs) {}
+
+    /** {@code committedIndex} is the Raft index of the entry that produced {@code metadataVersion}. */
+    public record Response(
+            ControllerError error,
+            int leaderId,
+            long term,
+            long committedIndex,
+            long metadataVersion,
+            Map<Integer, Endpoint> voters,
+            List<BrokerSession> brokers) {}
+
+    @Override
+    public Response createErrorResponse(ControllerError error) {
+        return new Response(error, -1, -1, -1, -1, Map.of(), List.of());
+    }
+}

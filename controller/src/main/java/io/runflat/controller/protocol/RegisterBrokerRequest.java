@@ -1,0 +1,36 @@
+package io.runflat.controller.protocol;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.Endpoint;
+import io.runflat.common.codec.WireTag;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Registers an incarnation, fenced and outside every ISR. Repeating the request returns the same broker epoch.
+ *
+ * @param incarnationId random; identifies one process with one set of directory IDs
+ * @param previousBrokerEpoch the registration to replace, or {@link #NO_EPOCH}. A delayed request names an older one.
+ */
+@WireTag(1)
+public record RegisterBrokerRequest(
+        int brokerId,
+        long incarnationId,
+        long previousBrokerEpoch,
+        @Nullable String rack,
+        Map<String, Endpoint> listeners,
+        Endpoint internalEndpoint,
+        int shardCount,
+        List<DirectoryStatus> directories)
+        implements ControllerRequest<RegisterBrokerRequest.Response> {
+    public static final long NO_EPOCH = -1;
+
+    /** {@code rolledBackDirectories} accompanies {@link ControllerError#DIRECTORY_ROLLED_BACK}. */
+    public record Response(ControllerError error, long brokerEpoch, List<DirectoryId> rolledBackDirectories) {}
+
+    @Override
+    public Response createErrorResponse(ControllerError error) {
+        return new Response(error, NO_EPOCH, List.of());
+    }
+}

@@ -1,0 +1,194 @@
+package io.runflat.metadata;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The supported topic settings, with Kafka's names and types. Every other name is refused. */
+public enum TopicSetting {
+    CLEANUP_POLICY(
+            "cleanup.policy",
+            "log.cleanup.policy",
+            Type.LIST,
+            "delete",
+            requireChoice("compaction is not supported", "delete"),
+            "Old segments are deleted. Compaction is not supported."),
+    COMPRESSION_TYPE(
+            "compression.type",
+            "compression.type",
+            Type.STRING,
+            "producer",
+            requireChoice("recompression by the broker is not supported", "producer"),
+            "Batches are stored as the producer compressed them."),
+    MAX_MESSAGE_BYTES(
+            "max.message.bytes",
+            "message.max.bytes",
+            Type.INT,
+            "1048588",
+            requireRange(0, 64 * 1024 * 1024),
+            "The largest record batch, after compression."),
+    MESSAGE_TIMESTAMP_TYPE(
+            "message.timestamp.type",
+            "log.message.timestamp.type",
+            Type.STRING,
+            "CreateTime",
+            requireChoice("the timestamp type is unknown", "CreateTime", "LogAppendTime"),
+            "Whether records keep the producer's timestamp or get the leader's."),
+    MIN_INSYNC_REPLICAS(
+            "min.insync.replicas",
+            "min.insync.replicas",
+            Type.INT,
+            "2",
+            requireRange(1, Integer.MAX_VALUE),
+            "The number of durable copies that a commit needs, at most the replica count."),
+    RETENTION_BYTES(
+            "retention.bytes",
+            "log.retention.bytes",
+            Type.LONG,
+            "-1",
+            requireRange(-1, Long.MAX_VALUE),
+            "The size of a partition above which old segments are deleted, or -1 for no limit."),
+    RETENTION_MS(
+            "retention.ms",
+            "log.retention.ms",
+            Type.LONG,
+            "259200000",
+            requireRange(-1, Long.MAX_VALUE),
+            "The age above which segments are deleted, or -1 for no limit."),
+    SEGMENT_BYTES(
+            "segment.bytes",
+            "log.segment.bytes",
+            Type.INT,
+            "1073741824",
+            requireRange(1024, Integer.MAX_VALUE),
+            "The size at which a new segment starts."),
+    SEGMENT_MS(
+            "segment.ms",
+            "log.roll.ms",
+            Type.LONG,
+            "604800000",
+            requireRange(1, Long.MAX_VALUE),
+            "The age at which a new segment starts."),
+    UNCLEAN_LEADER_ELECTION_ENABLE(
+            "unclean.leader.election.enable",
+            "unclean.leader.election.enable",
+            Type.BOOLEAN,
+            "false",
+            requireChoice("automatic unclean election is not supported", "false"),
+            "Only an operator can force an election that may lose data.");
+
+    /** Has the names of the corresponding constants of Kafka's {@code ConfigType}. */
+    public enum Type {
+        BOOLEAN,
+        STRING,
+        INT,
+        LONG,
+        LIST
+    }
+
+    private final String settingName;
+    private final String brokerSettingName;
+    private final Type type;
+    private final String defaultValue;
+    private final String documentation;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The parsers are stateless.
+    private final UnaryOperator<String> parser;
+
+    TopicSetting(
+            String settingName,
+            String brokerSettingName,
+            Type type,
+            String defaultValue,
+            UnaryOperator<String> parser,
+            String documentation) {
+        this.settingName = settingName;
+        this.brokerSettingName = brokerSettingName;
+        this.type = type;
+        this.defaultValue = defaultValue;
+        this.parser = parser;
+        this.documentation = documentation;
+    }
+
+    public static @Nullable TopicSetting findByName(String settingName) {
+        for (TopicSetting setting : values()) {
+            if (setting.settingName.equals(settingName)) {
+                return setting;
+            }
+        }
+        return null;
+    }
+
+    /** @throws IllegalArgumentException with a message for the user if the setting is not supported */
+    public static TopicSetting getByName(String settingName) {
+        TopicSetting setting = findByName(settingName);
+        if (setting == null) {
+            throw new IllegalArgumentException(
+                    "Topic setting " + settingName + " is not supported; supported settings: "
+                            + Arrays.stream(values()).map(TopicSetting::getName).toList());
+        }
+        return setting;
+    }
+
+    public String getName() {
+        return settingName;
+    }
+
+    /** The broker setting that gives the default for new topics. */
+    public String getBrokerSettingName() {
+        return brokerSettingName;
+    }
+
+    public Type getType() {
+        return type;
+    }
+
+    public String getDefaultValue() {
+        return defaultValue;
+    }
+
+    public String getDocumentation() {
+        return documentation;
+    }
+
+    /**
+     * Returns the canonical form of {@code value}.
+     *
+     * @throws IllegalArgumentException with a message for the user if the value is invalid or not supported
+     */
+    public String normalizeValue(String value) {
+        String text = value.strip();
+        try {
+            return parser.apply(type == Type.BOOLEAN ? text.toLowerCase(Locale.ROOT) : text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("Invalid " + settingName + "=" + value + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static UnaryOperator<String> requireChoice(String reason, String... choices) {
+        return value -> {
+            if (!List.of(choices).contains(value)) {
+                throw new IllegalArgumentException(reason + "; valid values: " + String.join(", ", choices));
+            }
+            return value;
+        };
+    }
+
+    private static UnaryOperator<String> requireRange(long minimum, long maximum) {
+        String expectation = "expected an integer from " + minimum + " to " + maximum;
+        return value -> {
+            long number;
+            try {
+                number = Long.parseLong(value);
+            } catch (NumberFormatException e) {
+                throw new IllegalArgumentException(expectation, e);
+            }
+            if (number < minimum || number > maximum) {
+                throw new IllegalArgumentException(expectation);
+            }
+            return Long.toString(number);
+        };
+    }
+}
