@@ -1,0 +1,174 @@
+package io.runflat.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.runflat.common.MalformedDataException;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.ConnectionListener.CloseCause;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One end of an internal connection. Owned by its event loop.
+ *
+ * <p>Netty reports write failures and writability inside a flush. Those events are deferred to a task, so that {@link
+ * #send} never re-enters the listener.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Write failures arrive at exceptionCaught.
+final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+    private static final WriteBufferWaterMark WATERMARKS = new WriteBufferWaterMark(2 << 20, 4 << 20);
+
+    private final NettyEventLoop loop;
+    private final ByteBufAllocator allocator;
+    private final List<ByteBuf> queuedFrames = new ArrayList<>();
+    private long queuedBytes;
+    private @Nullable ConnectionListener listener;
+    /** Null until the handshake is complete. */
+    private @Nullable Channel channel;
+
+    private Runnable closeAction = () -> {};
+    private boolean closed;
+
+    NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
+        this.loop = loop;
+        this.allocator = allocator;
+    }
+
+    void setListener(ConnectionListener listener) {
+        this.listener = listener;
+    }
+
+    /** Sets what releases the socket when this connection closes. */
+    void setCloseAction(Runnable closeAction) {
+        this.closeAction = closeAction;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Starts exchanging messages on {@code openChannel}, whose pipeline ends with a {@link FrameDecoder}. */
+    void attachChannel(Channel openChannel) {
+        channel = openChannel;
+        closeAction = openChannel::close;
+        openChannel.config().setWriteBufferWaterMark(WATERMARKS);
+        openChannel.pipeline().addLast(this);
+        if (!isQueueBelowLimit()) {
+            scheduleWritableEvent();
+        }
+        queuedFrames.forEach(frame -> openChannel.write(frame, openChannel.voidPromise()));
+        queuedFrames.clear();
+        openChannel.flush();
+    }
+
+    /** Closes the connection and tells the listener, unless the owner calls {@link #close} first. */
+    void failConnection(CloseCause cause) {
+        if (!closed) {
+            releaseResources();
+            loop.execute(() -> {
+                ConnectionListener lastListener = listener;
+                listener = null;
+                if (lastListener != null) {
+                    lastListener.onClosed(cause);
+                }
+            });
+        }
+    }
+
+    @Override
+    public ByteBuf allocateMessage(int expectedSize) {
+        return Frames.allocateMessage(allocator, expectedSize);
+    }
+
+    @Override
+    public void send(ByteBuf message) {
+        if (closed) {
+            message.release();
+        } else if (channel != null) {
+            channel.writeAndFlush(Frames.prependHeader(message), channel.voidPromise());
+        } else {
+            queuedBytes += message.readableBytes();
+            queuedFrames.add(Frames.prependHeader(message));
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !closed && (channel != null ? channel.isWritable() : isQueueBelowLimit());
+    }
+
+    @Override
+    public void close() {
+        listener = null;
+        if (!closed) {
+            releaseResources();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
+        if (!closed) {
+            try {
+                Objects.requireNonNull(listener).onMessage(message);
+            } catch (MalformedDataException e) {
+                exceptionCaught(context, e);
+            } catch (Throwable error) {
+                loop.reportFatalError(error);
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (isWritable()) {
+            scheduleWritableEvent();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failConnection(CloseCause.RESET);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (error instanceof IOException) {
+            failConnection(CloseCause.RESET);
+        } else if (error instanceof MalformedDataException) {
+            LOG.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), error.getMessage());
+            failConnection(CloseCause.FAILED);
+        } else {
+            loop.reportFatalError(error);
+        }
+    }
+
+    private boolean isQueueBelowLimit() {
+        return queuedBytes <= WATERMARKS.high();
+    }
+
+    private void scheduleWritableEvent() {
+        loop.execute(() -> {
+            if (listener != null && isWritable()) {
+                listener.onWritable();
+            }
+        });
+    }
+
+    private void releaseResources() {
+        closed = true;
+        queuedFrames.forEach(ByteBuf::release);
+        queuedFrames.clear();
+        closeAction.run();
+    }
+}

@@ -1,0 +1,59 @@
+package io.runflat.transport.netty;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.lang.Thread.UncaughtExceptionHandler;
+
+/**
+ * An event loop that also serves sockets. It uses epoll, whose timers have microsecond resolution, and elsewhere NIO,
+ * which rounds them to milliseconds.
+ */
+public final class NettyEventLoop extends ExecutorEventLoop {
+    /** Sockets are polled after this much task time. Netty's default of 1 s lets a chain of tasks starve them. */
+    private static final long TASK_QUANTUM_MS = 1;
+
+    private final IoEventLoop nettyLoop;
+
+    private NettyEventLoop(IoEventLoop nettyLoop, UncaughtExceptionHandler errorHandler) {
+        super(nettyLoop, errorHandler);
+        this.nettyLoop = nettyLoop;
+    }
+
+    /** An exception that escapes a task halts the process. */
+    public static NettyEventLoop start(String threadName) {
+        return start(threadName, FatalErrors::haltProcess);
+    }
+
+    public static NettyEventLoop start(String threadName, UncaughtExceptionHandler errorHandler) {
+        IoEventLoop nettyLoop = new SingleThreadIoEventLoop(
+                null,
+                createThreadFactory(threadName),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_QUANTUM_MS);
+        return new NettyEventLoop(nettyLoop, errorHandler);
+    }
+
+    public IoEventLoop getNettyLoop() {
+        return nettyLoop;
+    }
+
+    static SocketChannel createSocketChannel() {
+        return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    static ServerChannel createServerChannel() {
+        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+}
