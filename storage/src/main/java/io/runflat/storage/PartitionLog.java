@@ -56,6 +56,12 @@ public interface PartitionLog {
         return new LogPosition(getEndEpoch(), getEndOffset());
     }
 
+    /**
+     * Returns whether {@code sizeBytes} more would exceed this log's share of memory for uncommitted data. A leader checks
+     * this besides {@link LogStore#hasCapacity}, so that a partition that cannot commit leaves memory for the others.
+     */
+    boolean exceedsUncommittedLimit(int sizeBytes);
+
     /** Starts {@code epoch}, which is above {@link #getEndEpoch}. Needs no capacity. */
     void appendMarker(int epoch);
 

@@ -1,0 +1,146 @@
+package io.runflat.storage;
+
+import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+
+import java.util.concurrent.TimeUnit;
+
+/** The sizes and intervals of one data directory. Any of them may change between restarts. */
+public record StorageConfig(Memory memory, Wal wal, Segments segments, Timing timing) {
+    private static final int KIB = 1024;
+    private static final int MIB = 1024 * KIB;
+    private static final long GIB = 1024L * MIB;
+
+    /**
+     * @param budgetBytes the limit for log tails and the cold cache together
+     * @param minChunkBytes the first allocation of a log
+     * @param maxChunkBytes the largest allocation that holds several batches
+     */
+    public record Memory(long budgetBytes, int minChunkBytes, int maxChunkBytes) {
+        public Memory {
+            requireAtLeast("minChunkBytes", minChunkBytes, 1);
+            requireAtLeast("maxChunkBytes", maxChunkBytes, minChunkBytes);
+            requireAtLeast("budgetBytes", budgetBytes, 16L * maxChunkBytes);
+        }
+
+        public long getColdCacheBytes() {
+            return budgetBytes / 8;
+        }
+
+        /** The limit for data that cannot be evicted. The rest is the cold cache and the reserve of the tail cache. */
+        public long getPinnedLimitBytes() {
+            return budgetBytes / 4 * 3;
+        }
+
+        /** Above this much committed data that is not in segments, the largest logs are flushed. */
+        public long getFlushTargetBytes() {
+            return getPinnedLimitBytes() / 5;
+        }
+
+        /** Above this much data that waits for the disk, the directory is degraded. */
+        public long getDegradedBacklogBytes() {
+            return getPinnedLimitBytes() / 5 * 3;
+        }
+
+        public long getUncommittedLimitBytesPerLog() {
+            return getPinnedLimitBytes() / 8;
+        }
+    }
+
+    /**
+     * @param maxFileCount files are created on demand up to this count, and recycled
+     * @param maxFrameBytes the largest single write
+     */
+    public record Wal(int fileBytes, int maxFileCount, int maxFrameBytes, long minCommitIntervalNanos) {
+        public Wal {
+            requireBlockMultiple("fileBytes", fileBytes);
+            requireBlockMultiple("maxFrameBytes", maxFrameBytes);
+            requireAtLeast("maxFileCount", maxFileCount, 4);
+            requireAtLeast("minCommitIntervalNanos", minCommitIntervalNanos, 0);
+        }
+    }
+
+    /**
+     * @param ioBytes the largest single read or write, and the largest read-ahead
+     * @param flushRunBytes a log with this much committed data in memory is flushed
+     * @param relogLimitBytes a checkpoint copies less committed data than this instead of syncing a segment for it
+     * @param indexIntervalBytes the distance between index entries in new segments
+     * @param reservedDiskBytes the free space below which the directory is full
+     */
+    public record Segments(
+            int ioBytes, int flushRunBytes, int relogLimitBytes, int indexIntervalBytes, long reservedDiskBytes) {
+        public Segments {
+            requireBlockMultiple("ioBytes", ioBytes);
+            requireAtLeast("flushRunBytes", flushRunBytes, 1);
+            requireAtLeast("relogLimitBytes", relogLimitBytes, 1);
+            requireAtLeast("indexIntervalBytes", indexIntervalBytes, 1);
+            requireAtLeast("reservedDiskBytes", reservedDiskBytes, 0);
+        }
+    }
+
+    /**
+     * @param tickMs the interval of the health, free space and memory checks
+     * @param idleFlushMs committed data is flushed after this time, however small it is
+     * @param stallTimeoutMs the age of unfinished I/O at which the directory is degraded
+     * @param healthyPeriodMs how long a degraded directory must be fast before it is healthy
+     */
+    public record Timing(
+            long tickMs,
+            long retentionCheckMs,
+            long idleFlushMs,
+            long stallTimeoutMs,
+            long healthyPeriodMs,
+            long producerExpirationMs) {
+        public Timing {
+            requireAtLeast("tickMs", tickMs, 1);
+            requireAtLeast("retentionCheckMs", retentionCheckMs, 1);
+            requireAtLeast("stallTimeoutMs", stallTimeoutMs, tickMs);
+            requireAtLeast("producerExpirationMs", producerExpirationMs, 1);
+        }
+    }
+
+    /**
+     * Derives the defaults. The memory budget is a quarter of {@code machineMemoryBytes}, between 128 MiB and 2 GiB.
+     *
+     * @param machineMemoryBytes the memory of the machine or container, divided by the number of data directories
+     * @param volumeBytes the size of the directory's volume
+     */
+    public static StorageConfig createDefault(long machineMemoryBytes, long volumeBytes) {
+        int walFileBytes = 16 * MIB;
+        int walFileCount = Math.clamp(volumeBytes / 8 / walFileBytes, 4, 64);
+        return new StorageConfig(
+                new Memory(Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB), 2 * KIB, 128 * KIB),
+                new Wal(walFileBytes, walFileCount, MIB, TimeUnit.MILLISECONDS.toNanos(1)),
+                new Segments(MIB, 2 * MIB, 32 * KIB, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
+                new Timing(100, 1_000, TimeUnit.MINUTES.toMillis(10), 2_500, 10_000, TimeUnit.DAYS.toMillis(1)));
+    }
+
+    /** Returns sizes for simulations: a few hundred KB reach recycling, checkpoints, eviction and cold reads. */
+    public static StorageConfig createTiny() {
+        return new StorageConfig(
+                new Memory(128 * KIB, 256, 2 * KIB),
+                new Wal(64 * KIB, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
+                new Segments(8 * KIB, 4 * KIB, KIB, 2 * KIB, 64 * KIB),
+                new Timing(100, 500, 5_000, 2_500, 3_000, TimeUnit.DAYS.toMillis(1)));
+    }
+
+    public StorageConfig withMemoryBudget(long budgetBytes) {
+        return new StorageConfig(
+                new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes), wal, segments, timing);
+    }
+
+    public StorageConfig withTiming(Timing newTiming) {
+        return new StorageConfig(memory, wal, segments, newTiming);
+    }
+
+    private static void requireAtLeast(String name, long value, long minimum) {
+        if (value < minimum) {
+            throw new IllegalArgumentException(name + " is " + value + " but must be at least " + minimum);
+        }
+    }
+
+    private static void requireBlockMultiple(String name, int value) {
+        if (value <= 0 || value % BLOCK_SIZE != 0) {
+            throw new IllegalArgumentException(name + " is " + value + " but must be a multiple of " + BLOCK_SIZE);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.runflat.storage.file;
+
+import io.runflat.common.file.DiskFullException;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operating system's files. Where direct I/O is unavailable it uses the page cache, with the same durability. */
+public final class LocalFileSystem implements FileSystem {
+    private static final OpenOption DIRECT = loadDirectOption();
+
+    /** The option is exported by {@code jdk.unsupported}, but naming it causes a warning that cannot be suppressed. */
+    private static OpenOption loadDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Direct I/O requires the jdk.unsupported module", e);
+        }
+    }
+
+    @Override
+    public FileHandle openFile(Path file, OpenMode mode) throws IOException {
+        Set<OpenOption> options = new HashSet<>(List.of(StandardOpenOption.READ));
+        if (mode != OpenMode.DIRECT_READ) {
+            options.add(StandardOpenOption.WRITE);
+            options.add(StandardOpenOption.CREATE);
+        }
+        if (mode == OpenMode.DIRECT_SYNC_WRITE) {
+            options.add(StandardOpenOption.DSYNC);
+        }
+        try {
+            FileChannel direct = mode == OpenMode.BUFFERED ? null : tryOpenDirect(file, options);
+            return new LocalFileHandle(direct != null ? direct : FileChannel.open(file, options), direct != null);
+        } catch (IOException e) {
+            throw translateError(e);
+        }
+    }
+
+    /** Returns null on any failure. An error that is unrelated to O_DIRECT recurs in the caller's buffered open. */
+    private static @Nullable FileChannel tryOpenDirect(Path file, Set<OpenOption> options) throws IOException {
+        Set<OpenOption> directOptions = new HashSet<>(options);
+        directOptions.add(DIRECT);
+        FileChannel channel = null;
+        try {
+            channel = FileChannel.open(file, directOptions);
+            // The JDK rejects this position if the file system's block size exceeds BLOCK_SIZE.
+            channel.read(ByteBuffer.allocate(0), BLOCK_SIZE);
+            return channel;
+        } catch (IOException | UnsupportedOperationException e) {
+            if (channel != null) {
+                channel.close();
+            }
+            return null;
+        }
+    }
+
+    @Override
+    public void createDirectories(Path directory) throws IOException {
+        try {
+            Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw translateError(e);
+        }
+    }
+
+    @Override
+    public List<String> listDirectory(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public boolean exists(Path path) {
+        // A path that cannot be examined counts as present, so that opening it reports the error.
+        return !Files.notExists(path);
+    }
+
+    @Override
+    public void renameFile(Path source, Path target) throws IOException {
+        try {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw translateError(e);
+        }
+    }
+
+    @Override
+    public void deleteIfExists(Path path) throws IOException {
+        Files.deleteIfExists(path);
+    }
+
+    @Override
+    public void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public long getUsableBytes(Path directory) {
+        // One statvfs call; Files.getFileStore would also parse the mount table.
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public long getTotalBytes(Path directory) {
+        return directory.toFile().getTotalSpace();
+    }
+
+    /** The JDK exposes ENOSPC and EDQUOT only through the C library's message. */
+    static IOException translateError(IOException error) {
+        String message = String.valueOf(error.getMessage());
+        boolean full = message.contains("No space left on device") || message.contains("uota exceeded");
+        return full ? new DiskFullException(message) : error;
+    }
+}
