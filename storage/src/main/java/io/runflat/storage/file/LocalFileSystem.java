@@ -24,7 +24,9 @@ public final class LocalFileSystem implements FileSystem {
     /** The option is exported by {@code jdk.unsupported}, but naming it causes a warning that cannot be suppressed. */
     private static OpenOption loadDirectOption() {
         try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException("Direct I/O requires the jdk.unsupported module", e);
         }
