@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -79,14 +80,14 @@ final class DirectoryTree {
     }
 
     /** Persists each unsynced operation and sector with {@code probability}, then discards the current state. */
-    void losePower(RandomGenerator random, double probability) {
+    void losePower(RandomGenerator random, double probability, Consumer<byte[]> listener) {
         for (List<EntryChange> operation : unsyncedOperations) {
             if (random.nextDouble() < probability) {
                 persistOperation(operation);
             }
         }
         unsyncedOperations.clear();
-        forEachFile(true, (_, file) -> file.persistRandomSubset(random, probability));
+        forEachFile(true, (_, file) -> file.persistRandomSubset(random, probability, listener));
         root.revertToDurableState();
     }
 

@@ -5,6 +5,7 @@ import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A file whose durable content follows its current content by a list of unsynced changes. */
@@ -50,12 +51,8 @@ final class FileInode implements Inode {
         unsyncedChanges.add(new Truncation(size));
     }
 
-    void sync() {
-        syncRange(0, Long.MAX_VALUE);
-    }
-
     /** Like O_DSYNC, persists the size changes and the blocks in the range, but no other block. */
-    void syncRange(long startPosition, long endPosition) {
+    void syncRange(long startPosition, long endPosition, Consumer<byte[]> listener) {
         boolean resized = unsyncedChanges.stream().anyMatch(Truncation.class::isInstance);
         List<Change> changes = List.copyOf(unsyncedChanges);
         unsyncedChanges.clear();
@@ -65,6 +62,7 @@ final class FileInode implements Inode {
                 case BlockWrite write -> {
                     if (resized || (write.endPosition() > startPosition && write.endPosition() <= endPosition)) {
                         durable.setBlock(write.index(), write.block(), write.endPosition());
+                        listener.accept(write.block());
                     } else {
                         unsyncedChanges.add(write);
                     }
@@ -77,7 +75,7 @@ final class FileInode implements Inode {
      * Persists each unsynced sector with {@code probability} and forgets the rest. A lost sector keeps its old content,
      * or is zero if the file grew over it.
      */
-    void persistRandomSubset(RandomGenerator random, double probability) {
+    void persistRandomSubset(RandomGenerator random, double probability, Consumer<byte[]> listener) {
         for (Change change : unsyncedChanges) {
             switch (change) {
                 case Truncation(long size) -> {
@@ -85,13 +83,14 @@ final class FileInode implements Inode {
                         durable.resize(size);
                     }
                 }
-                case BlockWrite write -> persistRandomSectors(write, random, probability);
+                case BlockWrite write -> persistRandomSectors(write, random, probability, listener);
             }
         }
         unsyncedChanges.clear();
     }
 
-    private void persistRandomSectors(BlockWrite write, RandomGenerator random, double probability) {
+    private void persistRandomSectors(
+            BlockWrite write, RandomGenerator random, double probability, Consumer<byte[]> listener) {
         byte[] block = durable.getBlock(write.index()).clone();
         boolean persisted = probability > 0 && random.nextBoolean();
         boolean torn = random.nextBoolean();
@@ -104,6 +103,7 @@ final class FileInode implements Inode {
         }
         if (persisted) {
             durable.setBlock(write.index(), block, write.endPosition());
+            listener.accept(block);
         }
     }
 

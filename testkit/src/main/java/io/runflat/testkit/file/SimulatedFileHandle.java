@@ -57,7 +57,7 @@ final class SimulatedFileHandle implements FileHandle {
             throw new DiskFullException("No space for " + length + " bytes at position " + position + " of " + path);
         }
         if (mode == OpenMode.DIRECT_SYNC_WRITE) {
-            file.syncRange(position, position + length);
+            file.syncRange(position, position + length, fileSystem.getDurabilityListener());
         }
     }
 
@@ -71,7 +71,7 @@ final class SimulatedFileHandle implements FileHandle {
             }
             faults.throwFault(Operation.SYNC, path);
         }
-        file.sync();
+        file.syncRange(0, Long.MAX_VALUE, fileSystem.getDurabilityListener());
     }
 
     @Override
@@ -110,7 +110,7 @@ final class SimulatedFileHandle implements FileHandle {
     }
 
     private void dropUnsyncedData() {
-        file.persistRandomSubset(fileSystem.getRandom(), 0.5);
+        file.persistRandomSubset(fileSystem.getRandom(), 0.5, fileSystem.getDurabilityListener());
         if (mode != OpenMode.BUFFERED) {
             long allocatedBytes = file.getAllocatedBytes();
             file.revertToDurableState();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class SimulatedFileSystem implements FileSystem {
     private final DiskFaults faults = new DiskFaults();
     private final Set<SimulatedFileHandle> openHandles = new LinkedHashSet<>();
     private DirectoryTree tree = new DirectoryTree(new DirectoryInode());
+    private Consumer<byte[]> durabilityListener = _ -> {};
     private long capacityBytes = 1L << 30;
     private long foreignBytes;
     private long usedBytes;
@@ -119,6 +121,11 @@ public final class SimulatedFileSystem implements FileSystem {
         return faults;
     }
 
+    /** {@code listener} receives each block that reaches the medium, and must not modify it. */
+    public void setDurabilityListener(Consumer<byte[]> listener) {
+        durabilityListener = listener;
+    }
+
     public void setCapacityBytes(long byteCount) {
         capacityBytes = byteCount;
     }
@@ -151,7 +158,7 @@ public final class SimulatedFileSystem implements FileSystem {
     /** With a {@code survivalProbability} of 0, exactly the synced state remains. */
     public void losePower(double survivalProbability) {
         crashProcess();
-        tree.losePower(random, survivalProbability);
+        tree.losePower(random, survivalProbability, durabilityListener);
         replaceTree(tree.getRoot());
     }
 
@@ -188,6 +195,10 @@ public final class SimulatedFileSystem implements FileSystem {
         int mask = 1 << random.nextInt(Byte.SIZE);
         inode.current.flipBits(position, mask);
         inode.durable.flipBits(position, mask);
+    }
+
+    Consumer<byte[]> getDurabilityListener() {
+        return durabilityListener;
     }
 
     RandomGenerator getRandom() {
