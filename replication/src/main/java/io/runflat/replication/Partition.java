@@ -33,7 +33,7 @@ public interface Partition {
      */
     boolean isMarkerCommitted();
 
-    /** Returns whether the replica was deleted or its directory failed. A closed replica serves nothing. */
+    /** Returns whether the replica was removed from this broker. A closed replica serves nothing. */
     boolean isClosed();
 
     long getLogStartOffset();

@@ -21,6 +21,9 @@ public interface LogStore {
     /** Returns whether {@code sizeBytes} may be appended now: memory is available and the disk is not full or failed. */
     boolean hasCapacity(int sizeBytes);
 
+    /** Returns whether the disk keeps up well enough to take more catch-up data beside the live traffic. */
+    boolean hasSpareBandwidth();
+
     /** The size of this shard's appends that are not yet durable. */
     long getUnsyncedBytes();
 }

@@ -1,0 +1,202 @@
+package io.runflat.replication.follower;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.RecordBatches;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.state.Ticker;
+import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.PartitionLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's follower role for one leader epoch. It holds at most one stream from the leader. */
+public final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final long RESUBSCRIBE_DELAY_MS = 40;
+    private static final LogSnapshot EMPTY_LOG = new LogSnapshot(LogPosition.EMPTY, new byte[0]);
+
+    private final ReplicaState replica;
+    private final ShardContext shard;
+    private final PartitionLog log;
+    private final LeaderSessions sessions;
+    private final int leaderEpoch;
+    private final Ticker.Task subscribeTask;
+
+    private @Nullable InboundStream stream;
+    private boolean inIsr;
+    private long subscribeTimeMs;
+    /** The size of the batch for which the log store last had no capacity. */
+    private int refusedBatchBytes;
+
+    private boolean stopped;
+
+    public Follower(ReplicaState replica, LeaderSessions sessions) {
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.log = replica.getLog();
+        this.sessions = sessions;
+        this.leaderEpoch = replica.getInfo().leaderEpoch();
+        this.subscribeTask = shard.getTicker().createTask(this::onTick);
+        this.inIsr = replica.getInfo().isr().contains(shard.getBrokerId());
+        subscribe(getPreferredSession());
+    }
+
+    public void stop() {
+        stopped = true;
+        unsubscribe();
+    }
+
+    /** The leader admits a follower only on a report from the current partition epoch. */
+    public void onPartitionEpochChanged() {
+        inIsr = replica.getInfo().isr().contains(shard.getBrokerId());
+        reportProgress();
+    }
+
+    public void reportProgress() {
+        if (stream != null) {
+            stream.requestReport(true);
+        }
+    }
+
+    void onData(InboundStream source, int epoch, long highWatermark, ByteBuf batches, int index, int length) {
+        if (epoch < log.getEndEpoch() || epoch > leaderEpoch) {
+            throw new MalformedDataException("Leader of " + replica + " in epoch " + leaderEpoch + " sent epoch " + epoch + " after " + log.getEndPosition());
+        }
+        boolean hasMarker = epoch > log.getEndEpoch();
+        if (hasMarker) {
+            log.appendMarker(epoch);
+        }
+        boolean appendedAll = length == 0 || (shouldFollow() && appendBatches(batches, index, index + length));
+        replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
+        if (!appendedAll) {
+            CodeProbes.recordHit("replication.follower_suspended");
+            unsubscribe();
+            subscribeLater();
+        } else if (hasMarker || length > 0) {
+            source.requestReport(false);
+        }
+    }
+
+    private boolean appendBatches(ByteBuf batches, int startIndex, int endIndex) {
+        int index = startIndex;
+        while (index < endIndex) {
+            if (!RecordBatches.isValid(batches, index, endIndex)
+                    || RecordBatches.getBaseOffset(batches, index) != log.getEndOffset()
+                    || RecordBatches.getLeaderEpoch(batches, index) != log.getEndEpoch()) {
+                throw new MalformedDataException("Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
+            }
+            int size = RecordBatches.getSize(batches, index);
+            if (!replica.getStore().hasCapacity(size)) {
+                refusedBatchBytes = size;
+                return false;
+            }
+            log.appendBatch(batches, index, size);
+            index += size;
+        }
+        return true;
+    }
+
+    void onSnapshot(LogSnapshot snapshot) {
+        if (snapshot.start().offset() >= log.getCommittedOffset() || mayDiscardCommittedData(snapshot.start())) {
+            LOG.info("Replica {} ends at {}, before the leader's log; continuing from {}", replica, log.getEndPosition(), snapshot.start());
+            resetLog(snapshot);
+        }
+    }
+
+    /** Truncates by epoch history, never by the high watermark, and lets the leader check the new log end. */
+    void onDiverged(LogPosition leaderEpochEnd) {
+        stream = null;
+        LogPosition target = log.getEpochHistory().findEpochEnd(leaderEpochEnd.epoch());
+        if (target != null && target.epoch() == leaderEpochEnd.epoch() && target.offset() > leaderEpochEnd.offset()) {
+            target = leaderEpochEnd;
+        }
+        if (target != null && target.offset() >= log.getCommittedOffset()) {
+            CodeProbes.recordHit("replication.truncation");
+            LOG.debug("Truncating {} from {} to {}", replica, log.getEndPosition(), target);
+            log.truncateTo(target);
+        } else if (log.getCommittedOffset() == 0 || mayDiscardCommittedData(leaderEpochEnd)) {
+            resetLog(EMPTY_LOG);
+        }
+        subscribe(getPreferredSession());
+    }
+
+    private void resetLog(LogSnapshot snapshot) {
+        CodeProbes.recordHit("replication.log_reset");
+        log.resetTo(snapshot);
+        replica.notifyListeners();
+    }
+
+    /** Only an operator's forced election allows it. Otherwise this replica stops following and keeps its data. */
+    private boolean mayDiscardCommittedData(LogPosition leaderPosition) {
+        if (replica.getInfo().forcedElectionEpoch() > log.getEndEpoch()) {
+            LOG.warn("Discarding the log of {}, committed up to offset {}, after a forced election", replica, log.getCommittedOffset());
+            return true;
+        }
+        CodeProbes.recordHit("replication.leader_lacks_committed_data");
+        LOG.error(
+                "The leader of {} agrees with this replica only up to {}, but offset {} was committed: more disks lost data than"
+                        + " min.insync.replicas covers. This replica keeps its log in {} and does not follow",
+                replica, leaderPosition, log.getCommittedOffset(), replica.getDirectory().getPath());
+        stop();
+        return false;
+    }
+
+    void onStreamClosed(SessionKind nextSession) {
+        stream = null;
+        subscribe(nextSession);
+    }
+
+    void onConnectionLost() {
+        stream = null;
+        subscribeLater();
+    }
+
+    private void subscribe(SessionKind kind) {
+        if (stopped) {
+            return;
+        }
+        BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
+        if (leader != null && shouldFollow() && replica.getStore().hasCapacity(refusedBatchBytes)) {
+            refusedBatchBytes = 0;
+            stream = sessions.subscribe(leader, kind, this, replica);
+        } else {
+            subscribeLater();
+        }
+    }
+
+    private void unsubscribe() {
+        if (stream != null) {
+            stream.unsubscribe();
+            stream = null;
+        }
+    }
+
+    private void subscribeLater() {
+        subscribeTimeMs = shard.getTimeMs() + RESUBSCRIBE_DELAY_MS;
+        subscribeTask.activate();
+    }
+
+    private boolean onTick() {
+        if (stream == null && shard.getTimeMs() >= subscribeTimeMs) {
+            subscribe(getPreferredSession());
+        }
+        return stream == null && !stopped;
+    }
+
+    /** Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers. */
+    private boolean shouldFollow() {
+        return inIsr || replica.getDirectory().getHealth() == DirectoryHealth.HEALTHY;
+    }
+
+    private SessionKind getPreferredSession() {
+        return inIsr ? SessionKind.LIVE : SessionKind.CATCH_UP;
+    }
+}

@@ -1,0 +1,103 @@
+package io.runflat.replication.follower;
+
+import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.replication.protocol.FollowerMessages;
+import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.PartitionLog;
+
+/** One subscription of a follower, and what it has yet to tell the leader. */
+final class InboundStream {
+    private final LeaderSession session;
+    private final Follower follower;
+    private final ReplicaState replica;
+    private final Subscription subscription;
+
+    private boolean subscriptionSent;
+    /** Whether the leader has answered. It drops the reports of a subscription that it has not accepted yet. */
+    private boolean accepted;
+
+    private boolean unsubscribed;
+    private boolean queued;
+    private long durableStartOffset;
+    private long reportedStartOffset;
+
+    InboundStream(LeaderSession session, Follower follower, ReplicaState replica, Subscription subscription) {
+        this.session = session;
+        this.follower = follower;
+        this.replica = replica;
+        this.subscription = subscription;
+    }
+
+    Follower getFollower() {
+        return follower;
+    }
+
+    ReplicaState getReplica() {
+        return replica;
+    }
+
+    /** A report that is not {@code urgent} waits briefly for the data to become durable, which saves a message. */
+    void requestReport(boolean urgent) {
+        if (!queued) {
+            queued = true;
+            session.enqueueStream(this);
+        }
+        session.scheduleSend(urgent);
+    }
+
+    void unsubscribe() {
+        unsubscribed = true;
+        session.removeStream(subscription.streamId());
+        requestReport(true);
+    }
+
+    void onData(int epoch, long highWatermark, ByteBuf batches, int index, int length) {
+        if (!accepted) {
+            accepted = true;
+            requestReport(false);
+        }
+        follower.onData(this, epoch, highWatermark, batches, index, length);
+    }
+
+    void onLogStart(long leaderStartOffset) {
+        long startOffset = Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset());
+        replica.getLog().advanceStartOffset(startOffset, () -> {
+            durableStartOffset = Math.max(durableStartOffset, startOffset);
+            requestReport(true);
+        });
+    }
+
+    /** Writes no report for a stream that has ended: its log may have changed under another leader. */
+    void writeEntries(ByteBuf message) {
+        queued = false;
+        long streamId = subscription.streamId();
+        if (!session.hasStream(streamId)) {
+            if (unsubscribed && subscriptionSent) {
+                FollowerMessages.writeUnsubscribe(message, streamId);
+            }
+        } else if (!subscriptionSent) {
+            subscriptionSent = true;
+            FollowerMessages.writeSubscribe(message, subscription);
+        } else if (accepted) {
+            writeReport(message, streamId);
+        }
+    }
+
+    private void writeReport(ByteBuf message, long streamId) {
+        PartitionLog log = replica.getLog();
+        int leaderEpoch = subscription.leaderEpoch();
+        FollowerMessages.writeReport(
+                message,
+                streamId,
+                replica.getInfo().partitionEpoch(),
+                log.getEndEpoch() == leaderEpoch ? log.getEndOffset() : BEFORE_MARKER,
+                log.getDurableEpoch() == leaderEpoch ? log.getDurableOffset() : BEFORE_MARKER);
+        if (durableStartOffset > reportedStartOffset) {
+            reportedStartOffset = durableStartOffset;
+            FollowerMessages.writeLogStartDurable(message, streamId, durableStartOffset);
+        }
+    }
+}

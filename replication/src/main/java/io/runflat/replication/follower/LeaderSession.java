@@ -1,0 +1,197 @@
+package io.runflat.replication.follower;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.Endpoint;
+import io.runflat.common.LogPosition;
+import io.runflat.replication.protocol.FollowerMessages;
+import io.runflat.replication.protocol.LeaderMessages;
+import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.state.CoalescedTask;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.LogStore;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The follower's end of one connection to a leader shard. It coalesces reports and returns byte credit. */
+final class LeaderSession implements ConnectionListener, LeaderMessages.Handler {
+    /** The longest wait for the disk before received data is reported. A stalled disk adds this to the latency. */
+    private static final long REPORT_DELAY_NANOS = 4_000_000;
+
+    private static final long SILENCE_TIMEOUT_MS = 5_000;
+    private static final long UNUSED_TIMEOUT_MS = 10_000;
+
+    /** The broker epoch is part of the target, because a connection to a lost incarnation may stay half-open. */
+    record Target(Endpoint endpoint, long brokerEpoch, int shardIndex, SessionKind kind) {}
+
+    private final ShardContext shard;
+    private final Target target;
+    private final Runnable onSessionClosed;
+    private final Connection connection;
+    private final CoalescedTask sendTask;
+    private final Long2ObjectHashMap<InboundStream> streams = new Long2ObjectHashMap<>();
+    private final ArrayDeque<InboundStream> sendQueue = new ArrayDeque<>();
+    /** The stores that received the catch-up data for which no credit was returned yet. */
+    private final List<LogStore> catchUpStores = new ArrayList<>();
+
+    private int consumedBytes;
+    private long echoTimeNanos = FollowerMessages.NO_ECHO;
+    private long lastReceiveMs;
+    private long lastUseMs;
+    private boolean closed;
+
+    LeaderSession(ShardContext shard, Transport transport, Target target, Runnable onSessionClosed) {
+        this.shard = shard;
+        this.target = target;
+        this.onSessionClosed = onSessionClosed;
+        this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
+        this.lastReceiveMs = shard.getTimeMs();
+        this.lastUseMs = shard.getTimeMs();
+        this.connection = transport.connect(target.endpoint(), target.kind().getServiceName(target.shardIndex()), shard.getLoop(), this);
+        shard.getTicker().createTask(this::onTick).activate();
+    }
+
+    InboundStream subscribe(Follower follower, ReplicaState replica, Subscription subscription) {
+        InboundStream stream = new InboundStream(this, follower, replica, subscription);
+        streams.put(subscription.streamId(), stream);
+        stream.requestReport(true);
+        return stream;
+    }
+
+    boolean hasStream(long streamId) {
+        return streams.containsKey(streamId);
+    }
+
+    void removeStream(long streamId) {
+        streams.remove(streamId);
+    }
+
+    void enqueueStream(InboundStream stream) {
+        sendQueue.add(stream);
+    }
+
+    void scheduleSend(boolean urgent) {
+        sendTask.requestRunWithin(urgent ? 0 : REPORT_DELAY_NANOS);
+    }
+
+    private void sendQueued() {
+        if (closed) {
+            return;
+        }
+        ByteBuf message = connection.allocateMessage(FollowerMessages.HEADER_SIZE + sendQueue.size() * FollowerMessages.REPORT_ENTRY_SIZE);
+        FollowerMessages.writeHeader(message, echoTimeNanos, takeCredit());
+        echoTimeNanos = FollowerMessages.NO_ECHO;
+        while (!sendQueue.isEmpty()) {
+            sendQueue.remove().writeEntries(message);
+        }
+        connection.send(message);
+    }
+
+    /** Catch-up proceeds only as fast as the disks absorb it beside the live traffic. */
+    private int takeCredit() {
+        catchUpStores.removeIf(LogStore::hasSpareBandwidth);
+        int creditBytes = catchUpStores.isEmpty() ? consumedBytes : 0;
+        consumedBytes -= creditBytes;
+        return creditBytes;
+    }
+
+    private boolean onTick() {
+        long nowMs = shard.getTimeMs();
+        if (!streams.isEmpty()) {
+            lastUseMs = nowMs;
+        }
+        if (!closed && (nowMs - lastReceiveMs > SILENCE_TIMEOUT_MS || nowMs - lastUseMs > UNUSED_TIMEOUT_MS)) {
+            connection.close();
+            onClosed(CloseCause.FAILED);
+        } else if (!catchUpStores.isEmpty()) {
+            // An unhealthy directory stops its own followers, and must not hold back those of other directories.
+            catchUpStores.removeIf(store -> store.hasSpareBandwidth() || !hasHealthyStream(store));
+            if (catchUpStores.isEmpty()) {
+                scheduleSend(true);
+            }
+        }
+        return !closed;
+    }
+
+    private boolean hasHealthyStream(LogStore store) {
+        return streams.values().stream()
+                .map(InboundStream::getReplica)
+                .anyMatch(replica -> replica.getStore().equals(store)
+                        && replica.getDirectory().getHealth() == DirectoryHealth.HEALTHY);
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) {
+        lastReceiveMs = shard.getTimeMs();
+        consumedBytes += message.readableBytes();
+        LeaderMessages.readMessage(message, this);
+        scheduleSend(target.kind() == SessionKind.LIVE && consumedBytes > target.kind().getWindowBytes() / 2);
+    }
+
+    @Override
+    public void onHeader(long sendTimeNanos) {
+        if (echoTimeNanos == FollowerMessages.NO_ECHO) {
+            echoTimeNanos = sendTimeNanos;
+        }
+    }
+
+    @Override
+    public void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length) {
+        InboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            LogStore store = stream.getReplica().getStore();
+            if (target.kind() == SessionKind.CATCH_UP && length > 0 && !catchUpStores.contains(store)) {
+                catchUpStores.add(store);
+            }
+            stream.onData(epoch, highWatermark, source, index, length);
+        }
+    }
+
+    @Override
+    public void onSnapshot(long streamId, LogSnapshot snapshot) {
+        InboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.getFollower().onSnapshot(snapshot);
+        }
+    }
+
+    @Override
+    public void onLogStart(long streamId, long startOffset) {
+        InboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onLogStart(startOffset);
+        }
+    }
+
+    @Override
+    public void onDiverged(long streamId, LogPosition epochEnd) {
+        InboundStream stream = streams.remove(streamId);
+        if (stream != null) {
+            stream.getFollower().onDiverged(epochEnd);
+        }
+    }
+
+    @Override
+    public void onStreamClosed(long streamId, SessionKind nextSession) {
+        InboundStream stream = streams.remove(streamId);
+        if (stream != null) {
+            stream.getFollower().onStreamClosed(nextSession);
+        }
+    }
+
+    @Override
+    public void onClosed(CloseCause cause) {
+        closed = true;
+        onSessionClosed.run();
+        streams.values().forEach(stream -> stream.getFollower().onConnectionLost());
+        streams.clear();
+    }
+}

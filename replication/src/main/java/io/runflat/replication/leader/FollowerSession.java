@@ -1,0 +1,209 @@
+package io.runflat.replication.leader;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.replication.protocol.FollowerMessages;
+import io.runflat.replication.protocol.LeaderMessages;
+import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.state.CoalescedTask;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * The leader's end of one follower connection. It coalesces the streams that have changed into one message.
+ *
+ * <p>An idle session sends at once. A busy one waits a fraction of the measured acknowledgment delay between messages,
+ * so that messages grow when the network or a CPU is the bottleneck.
+ */
+final class FollowerSession implements ConnectionListener, FollowerMessages.Handler {
+    private static final int MAX_MESSAGE_BYTES = 512 * 1024;
+    private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
+    private static final long KEEP_ALIVE_INTERVAL_MS = 500;
+    private static final long SILENCE_TIMEOUT_MS = 10_000;
+    private static final long MAX_LAG_TIMEOUT_MS = 5_000;
+    private static final int LAG_TIMEOUT_PER_DELAY = 8;
+    private static final int DELAY_SMOOTHING_SAMPLES = 16;
+
+    private final ShardContext shard;
+    private final FollowerSessions sessions;
+    private final SessionKind kind;
+    private final Connection connection;
+    private final CoalescedTask sendTask;
+    private final Long2ObjectHashMap<OutboundStream> streams = new Long2ObjectHashMap<>();
+    /** Subscriptions that are ahead of or behind this shard's metadata, by stream ID. */
+    private final Map<Long, Subscription> deferredSubscriptions = new LinkedHashMap<>();
+
+    private final ArrayDeque<OutboundStream> sendQueue = new ArrayDeque<>();
+
+    private long creditBytes;
+    private long expectedBytes;
+    private long acknowledgmentDelayNanos;
+    private long lastSendNanos;
+    private long lastSendMs;
+    private long lastReceiveMs;
+    private boolean closed;
+
+    FollowerSession(ShardContext shard, FollowerSessions sessions, SessionKind kind, Connection connection) {
+        this.shard = shard;
+        this.sessions = sessions;
+        this.kind = kind;
+        this.connection = connection;
+        this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
+        this.creditBytes = kind.getWindowBytes();
+        this.lastSendNanos = getNanos();
+        this.lastSendMs = shard.getTimeMs();
+        this.lastReceiveMs = shard.getTimeMs();
+        shard.getTicker().createTask(this::onTick).activate();
+    }
+
+    SessionKind getKind() {
+        return kind;
+    }
+
+    /** Grows with the acknowledgment delay, so that overload does not make ISRs flap. */
+    long getLagTimeoutMs() {
+        long delayMs = TimeUnit.NANOSECONDS.toMillis(LAG_TIMEOUT_PER_DELAY * acknowledgmentDelayNanos);
+        return Math.min(LagDetector.BASE_TIMEOUT_MS + delayMs, MAX_LAG_TIMEOUT_MS);
+    }
+
+    void addExpectedBytes(int byteCount) {
+        expectedBytes += byteCount;
+    }
+
+    void enqueueStream(OutboundStream stream) {
+        sendQueue.add(stream);
+        scheduleSend();
+    }
+
+    void removeStream(long streamId) {
+        streams.remove(streamId);
+    }
+
+    void retryDeferredSubscriptions() {
+        deferredSubscriptions.values().removeIf(this::openStream);
+    }
+
+    private boolean openStream(Subscription subscription) {
+        Leader leader = sessions.findLeader(subscription.partitionId());
+        OutboundStream stream = leader == null ? null : leader.getStreams().openStream(subscription, this);
+        if (stream == null) {
+            return false;
+        }
+        streams.put(subscription.streamId(), stream);
+        stream.scheduleSend(0);
+        return true;
+    }
+
+    private void scheduleSend() {
+        if (!sendTask.isRequested() && !sendQueue.isEmpty() && creditBytes > 0) {
+            long intervalNanos = Math.min(acknowledgmentDelayNanos / 2, MAX_SEND_INTERVAL_NANOS);
+            sendTask.requestRunWithin(lastSendNanos + intervalNanos - getNanos());
+        }
+    }
+
+    private void sendQueued() {
+        while (!closed && !sendQueue.isEmpty() && creditBytes > 0) {
+            long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
+            ByteBuf message = startMessage(Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + OutboundStream.MAX_CHUNK_BYTES));
+            while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
+                sendQueue.remove().writeEntries(message);
+            }
+            expectedBytes = sendQueue.isEmpty() ? 0 : expectedBytes - message.readableBytes();
+            sendMessage(message);
+        }
+    }
+
+    private ByteBuf startMessage(int entryBytes) {
+        lastSendNanos = getNanos();
+        lastSendMs = shard.getTimeMs();
+        ByteBuf message = connection.allocateMessage(LeaderMessages.HEADER_SIZE + entryBytes);
+        LeaderMessages.writeHeader(message, lastSendNanos);
+        return message;
+    }
+
+    private void sendMessage(ByteBuf message) {
+        creditBytes -= message.readableBytes();
+        connection.send(message);
+    }
+
+    /** The follower answers every message, so the keep-alive detects a half-open connection at both ends. */
+    private boolean onTick() {
+        if (!closed && shard.getTimeMs() - lastReceiveMs > SILENCE_TIMEOUT_MS) {
+            connection.close();
+            onClosed(CloseCause.FAILED);
+        } else if (!closed && shard.getTimeMs() - lastSendMs > KEEP_ALIVE_INTERVAL_MS) {
+            sendMessage(startMessage(0));
+        }
+        return !closed;
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) {
+        lastReceiveMs = shard.getTimeMs();
+        FollowerMessages.readMessage(message, this);
+        scheduleSend();
+    }
+
+    @Override
+    public void onHeader(long echoedTimeNanos, int grantedBytes) {
+        creditBytes += grantedBytes;
+        if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
+            // Clamped, so that one pause of the follower does not raise its timeout by much.
+            long sampleNanos = Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getLagTimeoutMs()));
+            acknowledgmentDelayNanos += (sampleNanos - acknowledgmentDelayNanos) / DELAY_SMOOTHING_SAMPLES;
+        }
+    }
+
+    @Override
+    public void onSubscribe(Subscription subscription) {
+        onUnsubscribe(subscription.streamId());
+        if (!openStream(subscription)) {
+            deferredSubscriptions.put(subscription.streamId(), subscription);
+        }
+    }
+
+    @Override
+    public void onReport(long streamId, int partitionEpoch, long receivedOffset, long durableOffset) {
+        OutboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onReport(partitionEpoch, receivedOffset, durableOffset);
+        }
+    }
+
+    @Override
+    public void onLogStartDurable(long streamId, long startOffset) {
+        OutboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onLogStartDurable(startOffset);
+        }
+    }
+
+    @Override
+    public void onUnsubscribe(long streamId) {
+        deferredSubscriptions.remove(streamId);
+        OutboundStream stream = streams.remove(streamId);
+        if (stream != null) {
+            stream.onLost(false);
+        }
+    }
+
+    @Override
+    public void onClosed(CloseCause cause) {
+        closed = true;
+        sessions.removeSession(this);
+        List<OutboundStream> lostStreams = List.copyOf(streams.values());
+        streams.clear();
+        lostStreams.forEach(stream -> stream.onLost(true));
+    }
+
+    private long getNanos() {
+        return shard.getLoop().getClock().getMonotonicNanos();
+    }
+}

@@ -1,0 +1,43 @@
+package io.runflat.replication.leader;
+
+import io.runflat.common.PartitionId;
+import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The connections that followers hold to one shard. */
+public final class FollowerSessions {
+    private final ShardContext shard;
+    private final Function<PartitionId, @Nullable Leader> leaderLookup;
+    private final List<FollowerSession> sessions = new ArrayList<>();
+
+    public FollowerSessions(ShardContext shard, Function<PartitionId, @Nullable Leader> leaderLookup) {
+        this.shard = shard;
+        this.leaderLookup = leaderLookup;
+    }
+
+    public ConnectionListener acceptConnection(SessionKind kind, Connection connection) {
+        FollowerSession session = new FollowerSession(shard, this, kind, connection);
+        sessions.add(session);
+        return session;
+    }
+
+    /** Serves the followers that applied an election before this shard did. */
+    public void onImageApplied() {
+        sessions.forEach(FollowerSession::retryDeferredSubscriptions);
+    }
+
+    @Nullable
+    Leader findLeader(PartitionId partitionId) {
+        return leaderLookup.apply(partitionId);
+    }
+
+    void removeSession(FollowerSession session) {
+        sessions.remove(session);
+    }
+}

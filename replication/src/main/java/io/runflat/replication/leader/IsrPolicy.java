@@ -1,0 +1,137 @@
+package io.runflat.replication.leader;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decides which followers a leader proposes to remove from the ISR or to admit, and whether enough are in sync. */
+final class IsrPolicy {
+    private final ReplicaState replica;
+    private final ShardContext shard;
+    private final ReplicaSet replicaSet;
+    private final IsrProposer proposer;
+
+    IsrPolicy(ReplicaState replica, ReplicaSet replicaSet, IsrProposer proposer) {
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.replicaSet = replicaSet;
+        this.proposer = proposer;
+    }
+
+    /** Returns whether enough ISR members are able to store a new write. */
+    boolean hasEnoughReplicas() {
+        PartitionInfo info = replica.getInfo();
+        int availableCount = 0;
+        for (ReplicaProgress member : replicaSet.getReplicas()) {
+            if (member.inIsr && (isSelf(member) || isAvailable(member, info))) {
+                availableCount++;
+            }
+        }
+        return availableCount >= info.minInsyncReplicas();
+    }
+
+    /** Removes the lagging members, unless fewer than {@code min.insync.replicas} would remain. */
+    void proposeRemovals() {
+        if (proposer.hasOpenProposal() || !hasMemberToRemove()) {
+            return;
+        }
+        List<ReplicaProgress> removed = replicaSet.getReplicas().stream().filter(this::shouldRemove).toList();
+        List<Integer> isr = new ArrayList<>(replica.getInfo().isr());
+        isr.removeAll(removed.stream().map(member -> member.brokerId).toList());
+        if (isr.size() >= replica.getInfo().minInsyncReplicas()) {
+            CodeProbes.recordHit("replication.isr_shrink_proposed");
+            removed.forEach(member -> member.lag.recordRemoval(shard.getTimeMs()));
+            proposer.propose(Action.CHANGE_ISR, isr, List.of());
+        }
+    }
+
+    /** From this call on, the high watermark also waits for the followers that it proposes. */
+    void proposeAdmissions() {
+        if (proposer.hasOpenProposal()) {
+            return;
+        }
+        List<Integer> isr = new ArrayList<>(replica.getInfo().isr());
+        List<Admission> admissions = new ArrayList<>();
+        for (ReplicaProgress follower : replicaSet.getReplicas()) {
+            Subscription subscription = follower.subscription;
+            if (subscription != null && !follower.inIsr && hasCaughtUp(follower) && isEligible(follower, subscription)) {
+                follower.admissionPending = true;
+                follower.lag.resetProbe(shard.getTimeMs());
+                isr.add(follower.brokerId);
+                admissions.add(new Admission(follower.brokerId, subscription.brokerEpoch(), subscription.directoryId()));
+            }
+        }
+        if (!admissions.isEmpty()) {
+            CodeProbes.recordHit("replication.isr_admission_proposed");
+            proposer.propose(Action.CHANGE_ISR, isr, admissions);
+        }
+    }
+
+    /**
+     * The report must be from the current partition epoch, on which the proposal is conditional. An older report could
+     * describe a log that was deleted when a reassignment removed the follower for a while.
+     */
+    boolean hasCaughtUp(ReplicaProgress follower) {
+        return follower.stream != null
+                && follower.reportedPartitionEpoch == replica.getInfo().partitionEpoch()
+                && follower.durableOffset >= follower.admissionOffset
+                && follower.receivedOffset >= replica.getLog().getCommittedOffset();
+    }
+
+    /** Completes a reassignment or a raise of {@code min.insync.replicas}. Returns whether one is still in progress. */
+boolean proposeCompletions() {
+PartitionInfo info = replica.getInfo();
+long highWatermark = replica.getLog().getCommittedOffset();
+boolean copyCountRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
+if (!proposer.hasOpenProposal()) {
+if (replicaSet.canDropOldReplicas(highWatermark)) {
+proposer.propose(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
+} else if (copyCountRaised && replicaSet.hasRequiredCopies(highWatermark)) {
+proposer.propose(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
+}
+}
+return copyCountRaised || !info.targetReplicas().isEmpty();
+}
+
+private boolean isEligible(ReplicaProgress follower, Subscription subscription) {
+        BrokerInfo broker = shard.findBroker(follower.brokerId);
+        return broker != null
+                && broker.epoch() == subscription.brokerEpoch()
+                && broker.isAdmissible(subscription.directoryId())
+                && (follower.lag.isReadmissionDue(shard.getTimeMs()) || hasMemberToRemove() || !hasEnoughReplicas());
+    }
+
+    private boolean hasMemberToRemove() {
+        for (ReplicaProgress member : replicaSet.getReplicas()) {
+            if (shouldRemove(member)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean shouldRemove(ReplicaProgress member) {
+        return member.inIsr && !isSelf(member) && (member.streamLost || member.lag.getStatus() != LagDetector.Status.IN_SYNC);
+    }
+
+    private boolean isAvailable(ReplicaProgress member, PartitionInfo info) {
+        BrokerInfo broker = shard.findBroker(member.brokerId);
+        if (broker == null || broker.fenced() || member.lag.getStatus() == LagDetector.Status.UNAVAILABLE) {
+            return false;
+        }
+        DirectoryHealth health = broker.getDirectoryHealth(info.getDirectoryId(member.brokerId));
+        return health != DirectoryHealth.FAILED && health != DirectoryHealth.FULL;
+    }
+
+    private boolean isSelf(ReplicaProgress member) {
+        return member.brokerId == shard.getBrokerId();
+    }
+}

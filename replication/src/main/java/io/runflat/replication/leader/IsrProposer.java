@@ -1,0 +1,81 @@
+package io.runflat.replication.leader;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.state.ReplicaState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries one partition's single open proposal to the controller.
+ *
+ * <p>Only a new partition epoch in the metadata settles a proposal. No response does: a delayed copy of a request that
+ * timed out or was refused can still be accepted later. A refused proposal is therefore replaced by one that changes
+ * nothing except the partition epoch.
+ */
+final class IsrProposer {
+    private static final Logger LOG = LoggerFactory.getLogger(IsrProposer.class);
+    private static final long RETRY_DELAY_MS = 50;
+
+    private final ReplicaState replica;
+    private final ProposalBatcher batcher;
+    private @Nullable Proposal openProposal;
+
+    IsrProposer(ReplicaState replica, ProposalBatcher batcher) {
+        this.replica = replica;
+        this.batcher = batcher;
+    }
+
+    boolean hasOpenProposal() {
+        return openProposal != null;
+    }
+
+    void propose(Action action, List<Integer> isr, List<Admission> admissions) {
+        PartitionInfo info = replica.getInfo();
+        Proposal proposal = new Proposal(replica.getId(), info.leaderEpoch(), info.partitionEpoch(), action, isr, admissions);
+        openProposal = proposal;
+        send(proposal);
+    }
+
+    /** The partition epoch changed or the leadership ended. */
+    void settleProposal() {
+        openProposal = null;
+    }
+
+    private void send(Proposal proposal) {
+        batcher.submit(proposal, error -> onResponse(proposal, error));
+    }
+
+    private void onResponse(Proposal proposal, ControllerError error) {
+        switch (error) {
+            case NONE, STALE_BROKER_EPOCH, UNKNOWN_TOPIC_ID, STALE_LEADER_EPOCH, STALE_PARTITION_EPOCH -> {
+                // The metadata that settles the proposal is on its way.
+            }
+            case TIMED_OUT, NOT_CONTROLLER -> {
+                CodeProbes.recordHit("replication.proposal_retried");
+                retryIfOpen(proposal, () -> send(proposal));
+            }
+            default -> {
+                CodeProbes.recordHit("replication.proposal_refused");
+                LOG.debug("Controller refused {} for {}: {}", proposal, replica, error);
+                retryIfOpen(proposal, () -> propose(Action.CHANGE_ISR, replica.getInfo().isr(), List.of()));
+            }
+        }
+    }
+
+    private void retryIfOpen(Proposal proposal, Runnable retry) {
+        if (proposal.equals(openProposal)) {
+            replica.getShard().getLoop().scheduleMs(RETRY_DELAY_MS, () -> {
+                if (proposal.equals(openProposal)) {
+                    retry.run();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.runflat.replication.leader;
+
+/** Measures how long one follower leaves data unacknowledged, and delays the readmission of one that keeps lagging. */
+final class LagDetector {
+    static final long BASE_TIMEOUT_MS = 250;
+    /** A follower subscribes only after it has applied the election, which can take longer than a round trip. */
+    static final long SUBSCRIPTION_TIMEOUT_MS = 1_000;
+    /** How much longer than the timeout a follower that cannot be removed may lag before writes are refused. */
+    static final long UNAVAILABLE_DELAY_MS = 750;
+
+    private static final long MIN_READMISSION_DELAY_MS = 500;
+    private static final long MAX_READMISSION_DELAY_MS = 16_000;
+    private static final long STABLE_PERIOD_MS = 60_000;
+
+    enum Status {
+        IN_SYNC,
+        LAGGING,
+        UNAVAILABLE
+    }
+
+    private Status status = Status.IN_SYNC;
+    /** The log end at {@link #probeTimeMs}. Lag is the age of a probe that the follower has not passed. */
+    private long probeOffset;
+
+    private long probeTimeMs;
+    private long readmissionDelayMs;
+    private long readmissionTimeMs;
+
+    LagDetector(long nowMs) {
+        probeTimeMs = nowMs;
+    }
+
+    Status getStatus() {
+        return status;
+    }
+
+    void updateStatus(long nowMs, long receivedOffset, long endOffset, long timeoutMs) {
+        if (receivedOffset >= probeOffset) {
+            probeOffset = endOffset;
+            probeTimeMs = nowMs;
+        }
+        long lagMs = nowMs - probeTimeMs;
+        if (lagMs > timeoutMs + UNAVAILABLE_DELAY_MS) {
+            status = Status.UNAVAILABLE;
+        } else {
+            status = lagMs > timeoutMs ? Status.LAGGING : Status.IN_SYNC;
+        }
+    }
+
+    /** Starts measuring anew, when the follower becomes required. */
+    void resetProbe(long nowMs) {
+        status = Status.IN_SYNC;
+        probeOffset = 0;
+        probeTimeMs = nowMs;
+    }
+
+    void recordRemoval(long nowMs) {
+        boolean wasStable = nowMs - readmissionTimeMs > STABLE_PERIOD_MS;
+        readmissionDelayMs =
+                Math.clamp(wasStable ? 0 : 2 * readmissionDelayMs, MIN_READMISSION_DELAY_MS, MAX_READMISSION_DELAY_MS);
+        readmissionTimeMs = nowMs + readmissionDelayMs;
+    }
+
+    boolean isReadmissionDue(long nowMs) {
+        return nowMs >= readmissionTimeMs;
+    }
+}

@@ -1,0 +1,240 @@
+package io.runflat.replication.leader;
+
+import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.Checks;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.AppendCallback;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.state.Ticker;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ProducerHistory;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** A replica's leader role for one leader epoch: it appends, advances the high watermark and acknowledges. */
+public final class Leader {
+    /** Appends resume after this long if the controller does not complete a handover. */
+    public static final long DRAIN_TIMEOUT_MS = 400;
+
+    private final ReplicaState replica;
+    private final ShardContext shard;
+    private final PartitionLog log;
+    private final int epoch;
+    private final ReplicaSet replicaSet = new ReplicaSet();
+    private final ReplicaProgress self;
+    private final IsrProposer proposer;
+    private final IsrPolicy isrPolicy;
+    private final FollowerStreams streams;
+    private final PendingAppends pendingAppends = new PendingAppends();
+    private final PendingLogStarts pendingLogStarts = new PendingLogStarts();
+    private final SequenceErrors sequenceErrors = new SequenceErrors();
+    private final Ticker.Task tickTask;
+
+    private int handoverTarget = PartitionInfo.NO_BROKER;
+    private long drainDeadlineMs;
+    private boolean markerCommitted;
+    private boolean enoughReplicas;
+    private boolean resigned;
+
+    /** Appends the epoch marker. */
+    public Leader(ReplicaState replica, ProposalBatcher batcher) {
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.log = replica.getLog();
+        this.epoch = replica.getInfo().leaderEpoch();
+        this.proposer = new IsrProposer(replica, batcher);
+        this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer);
+        this.streams = new FollowerStreams(this, replica, replicaSet);
+        this.tickTask = shard.getTicker().createTask(this::onTick);
+        replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
+        this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
+        log.appendMarker(epoch);
+        self.receivedOffset = log.getEndOffset();
+        onPartitionEpochChanged();
+    }
+
+    public int getEpoch() {
+        return epoch;
+    }
+
+    public boolean isMarkerCommitted() {
+        return markerCommitted;
+    }
+
+    /** Returns whether new appends should wait, so that none is in doubt when the leadership moves. */
+    public boolean isDraining() {
+        return handoverTarget != PartitionInfo.NO_BROKER && shard.getTimeMs() < drainDeadlineMs;
+    }
+
+    FollowerStreams getStreams() {
+        return streams;
+    }
+
+    /** The caller has checked that the log store has capacity. */
+    public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+        long producerId = RecordBatches.getProducerId(source, index);
+        int baseSequence = RecordBatches.getBaseSequence(source, index);
+        int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
+        long classification = producerId == RecordBatches.NO_PRODUCER_ID
+                ? ProducerHistory.NEXT_IN_SEQUENCE
+                : log.getProducerHistory()
+                        .classifyBatch(producerId, RecordBatches.getProducerEpoch(source, index), baseSequence, recordCount);
+
+        if (classification >= 0) {
+            CodeProbes.recordHit("replication.duplicate_batch");
+            awaitCommit(classification, recordCount, timeoutMs, callback);
+        } else if (!enoughReplicas) {
+            callback.onAppendComplete(PartitionError.NOT_ENOUGH_REPLICAS, -1);
+        } else if (classification != ProducerHistory.NEXT_IN_SEQUENCE) {
+            callback.onAppendComplete(sequenceErrors.chooseError(classification, producerId, baseSequence), -1);
+        } else {
+            if (baseSequence == 0) {
+                sequenceErrors.forgetProducer(producerId);
+            }
+            long baseOffset = log.getEndOffset();
+            RecordBatches.setPosition(source, index, epoch, baseOffset);
+            log.appendBatch(source, index, length);
+            self.receivedOffset = log.getEndOffset();
+            streams.scheduleSend(length);
+            awaitCommit(baseOffset, recordCount, timeoutMs, callback);
+        }
+    }
+
+    private void awaitCommit(long baseOffset, int recordCount, int timeoutMs, AppendCallback callback) {
+        long endOffset = baseOffset + recordCount;
+        if (endOffset <= log.getCommittedOffset()) {
+            callback.onAppendComplete(PartitionError.NONE, baseOffset);
+        } else {
+            pendingAppends.add(baseOffset, endOffset, shard.getTimeMs() + timeoutMs, callback);
+            tickTask.activate();
+        }
+    }
+
+    public void advanceLogStartOffset(long offset, int timeoutMs, Consumer<PartitionError> callback) {
+        if (offset > log.getCommittedOffset()) {
+            callback.accept(PartitionError.OFFSET_OUT_OF_RANGE);
+            return;
+        }
+        pendingLogStarts.add(offset, shard.getTimeMs() + timeoutMs, callback);
+        log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
+        streams.scheduleSend(0);
+        tickTask.activate();
+    }
+
+    void onLogStartDurable(ReplicaProgress member, long startOffset) {
+        member.durableStartOffset = Math.max(member.durableStartOffset, startOffset);
+        pendingLogStarts.completeDurable(replicaSet);
+    }
+
+    public void onDurableAdvanced() {
+        self.durableOffset = log.getDurableEpoch() == epoch ? log.getDurableOffset() : BEFORE_MARKER;
+        advanceHighWatermark();
+    }
+
+    public void onReadReady() {
+        streams.scheduleSend(0);
+    }
+
+    void onFollowerReport(ReplicaProgress follower) {
+        if (follower.isRequired()) {
+            advanceHighWatermark();
+        } else if (isrPolicy.hasCaughtUp(follower)) {
+            isrPolicy.proposeAdmissions();
+            tickTask.activate();
+        }
+    }
+
+    void requestTick() {
+        tickTask.activate();
+    }
+
+    void onStreamLost() {
+        isrPolicy.proposeRemovals();
+        tickTask.activate();
+    }
+
+    /** Adopts a change of the ISR, the replicas or the handover target within this leader epoch. */
+    public void onPartitionEpochChanged() {
+        PartitionInfo info = replica.getInfo();
+        proposer.settleProposal();
+        replicaSet.applyInfo(info, shard.getTimeMs()).forEach(streams::closeStream);
+        if (info.handoverTarget() != handoverTarget) {
+            handoverTarget = info.handoverTarget();
+            drainDeadlineMs = shard.getTimeMs() + DRAIN_TIMEOUT_MS;
+        }
+        onBrokersChanged();
+        advanceHighWatermark();
+        proposeHandover();
+    }
+
+    /** A broker was fenced, restarted or changed its health. */
+    public void onBrokersChanged() {
+        enoughReplicas = isrPolicy.hasEnoughReplicas();
+        tickTask.activate();
+    }
+
+    public void resign() {
+        resigned = true;
+        proposer.settleProposal();
+        replicaSet.getReplicas().forEach(streams::closeStream);
+        pendingAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        pendingLogStarts.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    private void advanceHighWatermark() {
+        long highWatermark = replicaSet.computeHighWatermark();
+        if (highWatermark == BEFORE_MARKER) {
+            return;
+        }
+        if (!markerCommitted) {
+            markerCommitted = true;
+            replica.notifyListeners();
+        }
+        if (highWatermark > log.getCommittedOffset()) {
+            Checks.checkState(highWatermark <= log.getEndOffset(), "High watermark passes the log end", highWatermark, log.getEndOffset());
+            replica.advanceHighWatermark(highWatermark);
+            tickTask.activate();
+            pendingAppends.completeUpTo(highWatermark);
+            proposeHandover();
+        }
+    }
+
+    private void proposeHandover() {
+        if (isDraining() && pendingAppends.isEmpty() && !proposer.hasOpenProposal()) {
+            proposer.propose(Action.COMPLETE_HANDOVER, replica.getInfo().isr(), List.of());
+        }
+    }
+
+    /** Returns whether anything still depends on time. */
+    private boolean onTick() {
+        if (resigned) {
+            return false;
+        }
+        long nowMs = shard.getTimeMs();
+        boolean followersBusy = streams.checkFollowers(nowMs);
+        enoughReplicas = isrPolicy.hasEnoughReplicas();
+        if (!enoughReplicas && !pendingAppends.isEmpty()) {
+            CodeProbes.recordHit("replication.not_enough_replicas_after_append");
+            pendingAppends.failAll(PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+        }
+        pendingAppends.failExpired(nowMs);
+        pendingLogStarts.completeDurable(replicaSet);
+        pendingLogStarts.failExpired(nowMs);
+
+        PartitionInfo info = replica.getInfo();
+        isrPolicy.proposeRemovals();
+        if (info.isr().size() < info.replicas().size()) {
+            isrPolicy.proposeAdmissions();
+        }
+        boolean completionPending = isrPolicy.proposeCompletions();
+        return followersBusy || completionPending || !pendingAppends.isEmpty() || !pendingLogStarts.isEmpty();
+    }
+}

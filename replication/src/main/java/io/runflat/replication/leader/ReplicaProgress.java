@@ -1,0 +1,65 @@
+package io.runflat.replication.leader;
+
+import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
+
+import io.runflat.replication.protocol.Subscription;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows about one replica, itself included, within one leader epoch. */
+final class ReplicaProgress {
+    private static final int NOT_REPORTED = -1;
+
+    final int brokerId;
+    final LagDetector lag;
+
+    /** Whether the replica is in the ISR that the controller has committed. */
+    boolean inIsr;
+    /** Whether a proposal that may yet commit admits the replica. */
+    boolean admissionPending;
+    /** Whether the replica remains after the current reassignment. */
+    boolean reassignmentTarget;
+
+    long receivedOffset = BEFORE_MARKER;
+    long durableOffset = BEFORE_MARKER;
+    long durableStartOffset;
+    int reportedPartitionEpoch = NOT_REPORTED;
+
+    /** The latest subscription, which identifies the incarnation and directory behind the offsets. */
+    @Nullable
+    Subscription subscription;
+    /** The offset that must be durable before admission: it covers all that an earlier incarnation acknowledged. */
+    long admissionOffset;
+
+    @Nullable
+    OutboundStream stream;
+    /** Whether the stream ended because its connection closed. */
+    boolean streamLost;
+
+    ReplicaProgress(int brokerId, long nowMs) {
+        this.brokerId = brokerId;
+        this.lag = new LagDetector(nowMs);
+    }
+
+    /** Returns whether the high watermark waits for this replica to receive the data. */
+    boolean isRequired() {
+        return inIsr || admissionPending;
+    }
+
+
+    /** Subscriptions arrive on different connections, so an older one can follow a newer one. */
+    boolean isSupersededBy(Subscription candidate) {
+        return subscription == null
+                || candidate.brokerEpoch() > subscription.brokerEpoch()
+                || (candidate.brokerEpoch() == subscription.brokerEpoch() && candidate.streamId() > subscription.streamId());
+    }
+
+    /** Forgets the earlier reports, since the follower may have restarted or lost its log. */
+    void restartFrom(Subscription newSubscription, long newAdmissionOffset) {
+        subscription = newSubscription;
+        admissionOffset = newAdmissionOffset;
+        receivedOffset = BEFORE_MARKER;
+        durableOffset = BEFORE_MARKER;
+        durableStartOffset = 0;
+        reportedPartitionEpoch = NOT_REPORTED;
+    }
+}

@@ -1,0 +1,106 @@
+package io.runflat.replication.leader;
+
+import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
+
+import io.runflat.metadata.PartitionInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of all replicas of a partition, and the commit rule over it:
+ *
+ * <pre>high watermark = min(lowest received offset in the ISR, k-th highest durable offset in the ISR)</pre>
+ *
+ * The first term lets any ISR member lead at once. The second puts committed data on k disks without waiting for the
+ * slowest disk. An offset counts only once it includes the leader's epoch marker.
+ */
+final class ReplicaSet {
+    private List<ReplicaProgress> replicas = List.of();
+    private int minInsyncReplicas;
+    /** The durable copies required among the reassignment's targets, or 0 until all of them are in the ISR. */
+    private int targetCopyCount;
+
+    List<ReplicaProgress> getReplicas() {
+        return replicas;
+    }
+
+    @Nullable
+    ReplicaProgress findReplica(int brokerId) {
+        for (ReplicaProgress replica : replicas) {
+            if (replica.brokerId == brokerId) {
+                return replica;
+            }
+        }
+        return null;
+    }
+
+    /** Adopts a new partition epoch, which settles every proposal, and returns the replicas that it removed. */
+    List<ReplicaProgress> applyInfo(PartitionInfo info, long nowMs) {
+        List<ReplicaProgress> removed = new ArrayList<>(replicas);
+        List<ReplicaProgress> updated = new ArrayList<>();
+        for (int brokerId : info.replicas()) {
+            ReplicaProgress existing = findReplica(brokerId);
+            ReplicaProgress replica = existing != null ? existing : new ReplicaProgress(brokerId, nowMs);
+            replica.inIsr = info.isr().contains(brokerId);
+            replica.admissionPending = false;
+            replica.reassignmentTarget = info.targetReplicas().contains(brokerId);
+            removed.remove(replica);
+            updated.add(replica);
+        }
+        replicas = updated;
+        minInsyncReplicas = info.minInsyncReplicas();
+        targetCopyCount = info.isr().containsAll(info.targetReplicas())
+                ? Math.min(minInsyncReplicas, info.targetReplicas().size())
+                : 0;
+        return removed;
+    }
+
+    /** Returns the committed offset, or {@code BEFORE_MARKER} if not even the epoch marker is committed. */
+    long computeHighWatermark() {
+        long highWatermark = findDurableOffset(minInsyncReplicas, false);
+        if (targetCopyCount > 0) {
+            // The old replicas may be dropped at any time from now on, so their copies alone do not suffice.
+            highWatermark = Math.min(highWatermark, findDurableOffset(targetCopyCount, true));
+        }
+        for (int i = 0; i < replicas.size(); i++) {
+            ReplicaProgress replica = replicas.get(i);
+            if (replica.isRequired()) {
+                highWatermark = Math.min(highWatermark, replica.receivedOffset);
+            }
+        }
+        return highWatermark;
+    }
+
+    /** Returns whether the reassignment's targets alone hold enough durable copies of all committed data. */
+    boolean canDropOldReplicas(long highWatermark) {
+        return targetCopyCount > 0 && findDurableOffset(targetCopyCount, true) >= highWatermark;
+    }
+
+    boolean hasRequiredCopies(long highWatermark) {
+return findDurableOffset(minInsyncReplicas, false) >= highWatermark;
+}
+
+/** Returns the highest offset that is durable on {@code copyCount} ISR members. Quadratic, but allocation-free. */
+    private long findDurableOffset(int copyCount, boolean targetsOnly) {
+        long highest = BEFORE_MARKER;
+        for (int i = 0; i < replicas.size(); i++) {
+            long candidate = replicas.get(i).durableOffset;
+            if (candidate > highest && countDurableCopies(candidate, targetsOnly) >= copyCount) {
+                highest = candidate;
+            }
+        }
+        return highest;
+    }
+
+    private int countDurableCopies(long offset, boolean targetsOnly) {
+        int copyCount = 0;
+        for (int i = 0; i < replicas.size(); i++) {
+            ReplicaProgress replica = replicas.get(i);
+            if (replica.inIsr && replica.durableOffset >= offset && (replica.reassignmentTarget || !targetsOnly)) {
+                copyCount++;
+            }
+        }
+        return copyCount;
+    }
+}

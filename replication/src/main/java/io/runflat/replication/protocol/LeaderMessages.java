@@ -1,0 +1,104 @@
+package io.runflat.replication.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.LogPosition;
+import io.runflat.common.MalformedDataException;
+import io.runflat.storage.LogSnapshot;
+
+/** Encodes and decodes what a leader sends. */
+public final class LeaderMessages {
+    public static final int HEADER_SIZE = Long.BYTES;
+    public static final int DATA_ENTRY_OVERHEAD = Fields.ENTRY_HEADER_SIZE + Fields.POSITION_SIZE + Integer.BYTES;
+
+    private static final byte DATA = 1;
+    private static final byte SNAPSHOT = 2;
+    private static final byte LOG_START = 3;
+    private static final byte DIVERGED = 4;
+    private static final byte CLOSED = 5;
+
+    public interface Handler {
+        void onHeader(long sendTimeNanos);
+
+        /** Zero or more batches of {@code epoch}. An epoch that is new to the follower implies its marker. */
+        void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length);
+
+        /** The leader no longer has the data that the follower needs. The stream continues from the snapshot. */
+        void onSnapshot(long streamId, LogSnapshot snapshot);
+
+        void onLogStart(long streamId, long startOffset);
+
+        /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
+        void onDiverged(long streamId, LogPosition epochEnd);
+
+        /** Ends the stream and names the session on which to subscribe again. */
+        void onStreamClosed(long streamId, SessionKind nextSession);
+    }
+
+    private LeaderMessages() {}
+
+    public static void writeHeader(ByteBuf message, long sendTimeNanos) {
+        message.writeLong(sendTimeNanos);
+    }
+
+    /** Returns the index at which the caller writes the batches, before it calls {@link #finishData}. */
+    public static int startData(ByteBuf message, long streamId, int epoch, long highWatermark) {
+        Fields.writeEntryHeader(message, DATA, streamId).writeInt(epoch).writeLong(highWatermark).writeInt(0);
+        return message.writerIndex();
+    }
+
+    public static void finishData(ByteBuf message, int batchesIndex) {
+        message.setInt(batchesIndex - Integer.BYTES, message.writerIndex() - batchesIndex);
+    }
+
+    public static void writeSnapshot(ByteBuf message, long streamId, LogSnapshot snapshot) {
+        Fields.writePosition(Fields.writeEntryHeader(message, SNAPSHOT, streamId), snapshot.start());
+        message.writeInt(snapshot.state().length).writeBytes(snapshot.state());
+    }
+
+    public static void writeLogStart(ByteBuf message, long streamId, long startOffset) {
+        Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
+    }
+
+    public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
+        Fields.writePosition(Fields.writeEntryHeader(message, DIVERGED, streamId), epochEnd);
+    }
+
+    public static void writeStreamClosed(ByteBuf message, long streamId, SessionKind nextSession) {
+        Fields.writeEntryHeader(message, CLOSED, streamId).writeBoolean(nextSession == SessionKind.LIVE);
+    }
+
+    public static void readMessage(ByteBuf message, Handler handler) {
+        handler.onHeader(Fields.readLong(message));
+        while (message.isReadable()) {
+            byte type = message.readByte();
+            long streamId = Fields.readLong(message);
+            switch (type) {
+                case DATA -> readData(message, streamId, handler);
+                case SNAPSHOT -> handler.onSnapshot(streamId, readSnapshot(message));
+                case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
+                case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
+                case CLOSED -> {
+                    Fields.requireBytes(message, Byte.BYTES);
+                    handler.onStreamClosed(streamId, message.readBoolean() ? SessionKind.LIVE : SessionKind.CATCH_UP);
+                }
+                default -> throw new MalformedDataException("Unknown leader entry type " + type);
+            }
+        }
+    }
+
+    private static void readData(ByteBuf message, long streamId, Handler handler) {
+        Fields.requireBytes(message, Fields.POSITION_SIZE);
+        int epoch = message.readInt();
+        long highWatermark = message.readLong();
+        int length = Fields.readLength(message);
+        handler.onData(streamId, epoch, highWatermark, message, message.readerIndex(), length);
+        message.skipBytes(length);
+    }
+
+    private static LogSnapshot readSnapshot(ByteBuf message) {
+        LogPosition start = Fields.readPosition(message);
+        byte[] state = new byte[Fields.readLength(message)];
+        message.readBytes(state);
+        return new LogSnapshot(start, state);
+    }
+}

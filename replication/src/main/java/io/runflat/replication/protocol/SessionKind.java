@@ -1,0 +1,24 @@
+package io.runflat.replication.protocol;
+
+import java.util.Locale;
+
+/** Catch-up has its own connection, so that a backlog never queues ahead of live data. */
+public enum SessionKind {
+    LIVE(4 * 1024 * 1024),
+    CATCH_UP(1024 * 1024);
+
+    private final int windowBytes;
+
+    SessionKind(int windowBytes) {
+        this.windowBytes = windowBytes;
+    }
+
+    /** The leader's initial credit. It sends data only while its credit is positive. */
+    public int getWindowBytes() {
+        return windowBytes;
+    }
+
+    public String getServiceName(int leaderShardIndex) {
+        return "replication-" + name().toLowerCase(Locale.ROOT) + "/" + leaderShardIndex;
+    }
+}

@@ -1,0 +1,22 @@
+package io.runflat.replication.shard;
+
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the broker changes that leaders must act on from the frequent updates of witness sequences. */
+final class BrokerChanges {
+    private BrokerChanges() {}
+
+    static boolean affectReplication(ClusterImage previous, ClusterImage current) {
+        return current.brokers().values().stream().anyMatch(broker -> hasChanged(previous.brokers().get(broker.id()), broker));
+    }
+
+    private static boolean hasChanged(@Nullable BrokerInfo previous, BrokerInfo current) {
+        return previous == null
+                || previous.epoch() != current.epoch()
+                || previous.fenced() != current.fenced()
+                || previous.shuttingDown() != current.shuttingDown()
+                || current.directories().stream().anyMatch(directory -> previous.getDirectoryHealth(directory.id()) != directory.health());
+    }
+}

@@ -1,0 +1,63 @@
+package io.runflat.replication.shard;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.state.Ticker;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Answers recovery elections, and repeats the answers until they end. A recovering replica has no role, so its position
+ * cannot change before the next leader epoch.
+ */
+final class PositionReporter {
+    private static final long REPEAT_INTERVAL_MS = 250;
+    private static final long REQUEST_TIMEOUT_MS = 2_000;
+
+    private final ShardContext shard;
+    private final ControllerChannel controller;
+    private final Collection<Replica> replicas;
+    private final Ticker.Task reportTask;
+    private long nextReportTimeMs;
+    private boolean requestInFlight;
+
+    /** {@code replicas} is a live view. */
+    PositionReporter(ShardContext shard, ControllerChannel controller, Collection<Replica> replicas) {
+        this.shard = shard;
+        this.controller = controller;
+        this.replicas = replicas;
+        this.reportTask = shard.getTicker().createTask(this::onTick);
+    }
+
+    void startReporting() {
+        nextReportTimeMs = 0;
+        reportTask.activate();
+    }
+
+    private boolean onTick() {
+        if (requestInFlight || shard.getTimeMs() < nextReportTimeMs) {
+            return true;
+        }
+        List<Answer> answers = replicas.stream()
+                .map(Replica::getState)
+                .filter(replica -> replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED)
+                .map(PositionReporter::createAnswer)
+                .toList();
+        if (answers.isEmpty()) {
+            return false;
+        }
+        requestInFlight = true;
+        nextReportTimeMs = shard.getTimeMs() + REPEAT_INTERVAL_MS;
+        ReportPositionsRequest request = new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), answers);
+        controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), _ -> requestInFlight = false);
+        return true;
+    }
+
+    private static Answer createAnswer(ReplicaState replica) {
+        return new Answer(replica.getId(), replica.getInfo().leaderEpoch(), replica.getDirectory().getId(), replica.getLog().getEndPosition());
+    }
+}

@@ -1,0 +1,257 @@
+package io.runflat.replication.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.BatchSink;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.AppendCallback;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.follower.Follower;
+import io.runflat.replication.follower.LeaderSessions;
+import io.runflat.replication.leader.Leader;
+import io.runflat.replication.leader.ProposalBatcher;
+import io.runflat.replication.repair.RangeRepairer;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.BatchLookup;
+import io.runflat.storage.EpochHistory;
+import io.runflat.storage.LogConfig;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ReadStatus;
+import io.runflat.transport.Transport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One local replica. It replaces its role at every leader epoch and routes requests and storage events to it. */
+final class Replica implements Partition, PartitionLog.Listener {
+    private final ReplicaState state;
+    private final PartitionLog log;
+    private final ProposalBatcher proposals;
+    private final LeaderSessions leaderSessions;
+    private final AppendQueue appendQueue;
+    private final RangeRepairer repairer;
+
+    private @Nullable Leader leader;
+    private @Nullable Follower follower;
+    private boolean closed;
+
+    Replica(ReplicaState state, ProposalBatcher proposals, LeaderSessions leaderSessions, Transport transport) {
+        this.state = state;
+        this.log = state.getLog();
+        this.proposals = proposals;
+        this.leaderSessions = leaderSessions;
+        this.appendQueue = new AppendQueue(this, state);
+        this.repairer = new RangeRepairer(state, transport);
+        log.setListener(this);
+        applyConfig();
+        startRole();
+    }
+
+    ReplicaState getState() {
+        return state;
+    }
+
+    @Nullable
+    Leader findLeader() {
+        return leader;
+    }
+
+    void applyTopic(TopicInfo topic) {
+        PartitionInfo previous = state.getInfo();
+        TopicConfig previousConfig = state.getTopic().config();
+        state.setTopic(topic);
+        if (!topic.config().equals(previousConfig)) {
+            applyConfig();
+        }
+        PartitionInfo info = state.getInfo();
+        if (info.partitionEpoch() == previous.partitionEpoch()) {
+            return;
+        }
+        if (info.leaderEpoch() != previous.leaderEpoch()) {
+            stopRole();
+            startRole();
+        } else if (leader != null) {
+            leader.onPartitionEpochChanged();
+        } else if (follower != null) {
+            follower.onPartitionEpochChanged();
+        }
+        appendQueue.releaseAppends();
+        state.notifyListeners();
+    }
+
+    /** Ends the replica's role for good and leaves its log as it is. */
+    void close() {
+        closed = true;
+        stopRole();
+        repairer.stop();
+        appendQueue.releaseAppends();
+        state.notifyListeners();
+    }
+
+    private void applyConfig() {
+        TopicConfig config = state.getTopic().config();
+        log.setConfig(new LogConfig(config.retentionMs(), config.retentionBytes(), config.segmentBytes(), config.segmentMs()));
+    }
+
+    private void startRole() {
+        int leaderId = state.getInfo().leader();
+        if (leaderId == state.getShard().getBrokerId()) {
+            leader = new Leader(state, proposals);
+        } else if (leaderId != PartitionInfo.NO_BROKER) {
+            follower = new Follower(state, leaderSessions);
+        }
+    }
+
+    private void stopRole() {
+        Leader previousLeader = leader;
+        leader = null;
+        if (previousLeader != null) {
+            previousLeader.resign();
+        }
+        if (follower != null) {
+            follower.stop();
+            follower = null;
+        }
+    }
+
+    @Override
+    public void onDurableAdvanced() {
+        if (leader != null) {
+            leader.onDurableAdvanced();
+        } else if (follower != null) {
+            follower.reportProgress();
+        }
+    }
+
+    @Override
+    public void onReadReady() {
+        if (leader != null) {
+            leader.onReadReady();
+        }
+        state.notifyListeners();
+    }
+
+    @Override
+    public void onCorruptionFound(long startOffset, long endOffset) {
+        if (!closed) {
+            repairer.requestRepair(startOffset, endOffset);
+        }
+    }
+
+    @Override
+    public PartitionId getId() {
+        return state.getId();
+    }
+
+    @Override
+    public TopicInfo getTopic() {
+        return state.getTopic();
+    }
+
+    @Override
+    public PartitionInfo getInfo() {
+        return state.getInfo();
+    }
+
+    @Override
+    public PartitionError checkLeader(int leaderEpoch) {
+        int currentEpoch = state.getInfo().leaderEpoch();
+        if (leaderEpoch != ANY_EPOCH && leaderEpoch != currentEpoch && !closed) {
+            return leaderEpoch < currentEpoch ? PartitionError.FENCED_LEADER_EPOCH : PartitionError.UNKNOWN_LEADER_EPOCH;
+        }
+        return leader == null ? PartitionError.NOT_LEADER_OR_FOLLOWER : PartitionError.NONE;
+    }
+
+    @Override
+    public boolean isLeadershipExpected() {
+        return !closed && state.getInfo().handoverTarget() == state.getShard().getBrokerId();
+    }
+
+    @Override
+    public boolean isMarkerCommitted() {
+        return leader != null && leader.isMarkerCommitted();
+    }
+
+    @Override
+    public boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public long getLogStartOffset() {
+        return log.getStartOffset();
+    }
+
+    @Override
+    public long getHighWatermark() {
+        return log.getCommittedOffset();
+    }
+
+    @Override
+    public long getLogEndOffset() {
+        return log.getEndOffset();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return log.getSizeBytes();
+    }
+
+    @Override
+    public EpochHistory getEpochHistory() {
+        return log.getEpochHistory();
+    }
+
+    @Override
+    public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+        appendQueue.append(source, index, length, timeoutMs, callback);
+    }
+
+    @Override
+    public ReadStatus read(long offset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
+        if (closed) {
+            return ReadStatus.FAILED;
+        }
+        long highWatermark = log.getCommittedOffset();
+        return offset >= highWatermark ? ReadStatus.OK : log.read(offset, highWatermark, maxBytes, allowOversizedBatch, sink);
+    }
+
+    @Override
+    public void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback) {
+        if (closed) {
+            callback.accept(new BatchLookup.Failed());
+        } else {
+            log.findBatchByTimestamp(timestampMs, fromOffset, callback);
+        }
+    }
+
+    @Override
+    public void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback) {
+        if (closed) {
+            callback.accept(new BatchLookup.Failed());
+        } else {
+            log.findBatchWithMaxTimestamp(callback);
+        }
+    }
+
+    @Override
+    public void advanceLogStartOffset(long offset, int timeoutMs, Consumer<PartitionError> callback) {
+        if (leader == null) {
+            callback.accept(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        } else {
+            leader.advanceLogStartOffset(offset, timeoutMs, callback);
+        }
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        state.addListener(listener);
+    }
+
+    @Override
+    public void removeListener(Runnable listener) {
+        state.removeListener(listener);
+    }
+}

@@ -1,0 +1,67 @@
+package io.runflat.replication.shard;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.client.MetadataListener;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.Shard;
+import io.runflat.replication.Shards;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.DataDirectory;
+import io.runflat.transport.Transport;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** The entry point of the replication module: one shard for each event loop, all following the metadata. */
+public final class ReplicaManager implements Shards, MetadataListener {
+    private final List<ReplicaShard> shards;
+    private volatile ClusterImage image = ClusterImage.EMPTY;
+
+    /** @param directoryMissing whether an entry of {@code log.dirs} could not be opened and is not in {@code directories} */
+    public ReplicaManager(
+            int brokerId,
+            List<? extends EventLoop> shardLoops,
+            List<DataDirectory> directories,
+            boolean directoryMissing,
+            Transport transport,
+            ControllerChannel controller) {
+        this.shards = IntStream.range(0, shardLoops.size())
+                .mapToObj(index -> {
+                    ShardContext context = new ShardContext(brokerId, shardLoops.get(index));
+                    ShardLogs logs = new ShardLogs(context, index, directories, directoryMissing);
+                    return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller);
+                })
+                .toList();
+    }
+
+    @Override
+    public void applyImage(ClusterImage newImage, Runnable onApplied) {
+        // The extra count delays onApplied until the image is published.
+        AtomicInteger remainingCount = new AtomicInteger(shards.size() + 1);
+        Runnable countDown = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                onApplied.run();
+            }
+        };
+        for (ReplicaShard shard : shards) {
+            shard.getLoop().execute(() -> {
+                shard.applyImage(newImage);
+                countDown.run();
+            });
+        }
+        // Published after the tasks are queued, so whoever sees the image submits work behind them.
+        image = newImage;
+        countDown.run();
+    }
+
+    @Override
+    public List<? extends Shard> getShards() {
+        return shards;
+    }
+
+    @Override
+    public ClusterImage getImage() {
+        return image;
+    }
+}

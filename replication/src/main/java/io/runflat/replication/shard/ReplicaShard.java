@@ -1,0 +1,201 @@
+package io.runflat.replication.shard;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
+import io.runflat.replication.follower.LeaderSessions;
+import io.runflat.replication.leader.FollowerSessions;
+import io.runflat.replication.leader.Leader;
+import io.runflat.replication.leader.ProposalBatcher;
+import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.repair.RepairService;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.PartitionLog;
+import io.runflat.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the replicas of one event loop in line with the cluster image. */
+final class ReplicaShard implements Shard {
+    private final int index;
+    private final int shardCount;
+    private final ShardContext context;
+    private final ShardLogs logs;
+    private final Transport transport;
+    private final ProposalBatcher proposals;
+    private final LeaderSessions leaderSessions;
+    private final FollowerSessions followerSessions;
+    private final PositionReporter positionReporter;
+    private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
+    private final List<Consumer<Partition>> replicaListeners = new ArrayList<>();
+
+    ReplicaShard(int index, int shardCount, ShardContext context, ShardLogs logs, Transport transport, ControllerChannel controller) {
+        this.index = index;
+        this.shardCount = shardCount;
+        this.context = context;
+        this.logs = logs;
+        this.transport = transport;
+        this.proposals = new ProposalBatcher(context, controller);
+        this.leaderSessions = new LeaderSessions(context, transport);
+        this.followerSessions = new FollowerSessions(context, this::findLeader);
+        this.positionReporter = new PositionReporter(context, controller, replicas.values());
+        EventLoop loop = context.getLoop();
+        for (SessionKind kind : SessionKind.values()) {
+            transport.registerService(kind.getServiceName(index), loop, connection -> followerSessions.acceptConnection(kind, connection));
+        }
+        transport.registerService(RepairRequest.getServiceName(index), loop, connection -> new RepairService(loop, connection, this::findLog));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
+    void applyImage(ClusterImage image) {
+        ClusterImage previous = context.getImage();
+        context.setImage(image);
+        if (!context.isCurrentIncarnation()) {
+            List.copyOf(replicas.keySet()).forEach(this::closeReplica);
+            return;
+        }
+        boolean replicasRemoved = previous == ClusterImage.EMPTY;
+        if (image.topics() != previous.topics()) {
+            for (TopicInfo topic : previous.topics().values()) {
+                if (!image.topics().containsKey(topic.id())) {
+                    replicasRemoved |= closeTopic(topic);
+                }
+            }
+            for (TopicInfo topic : image.topics().values()) {
+                if (topic != previous.topics().get(topic.id())) {
+                    replicasRemoved |= applyTopic(topic);
+                }
+            }
+        }
+        if (replicasRemoved) {
+            logs.deleteLogs(partitionId -> !isAssigned(image.findPartition(partitionId)));
+        }
+        if (BrokerChanges.affectReplication(previous, image)) {
+            for (Replica replica : replicas.values()) {
+                Leader leader = replica.findLeader();
+                if (leader != null) {
+                    leader.onBrokersChanged();
+                }
+            }
+        }
+        followerSessions.onImageApplied();
+    }
+
+    /** Returns whether a replica was removed. */
+    private boolean applyTopic(TopicInfo topic) {
+        boolean replicasRemoved = false;
+        for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
+            PartitionId partitionId = new PartitionId(topic.id(), partitionIndex);
+            if (partitionId.getShardIndex(shardCount) != index) {
+                continue;
+            }
+            PartitionInfo info = topic.partitions().get(partitionIndex);
+            if (isAssigned(info)) {
+                applyAssignment(topic, partitionId);
+                if (info.recovering()) {
+                    positionReporter.startReporting();
+                }
+            } else {
+                replicasRemoved |= closeRemovedReplica(topic, partitionId);
+            }
+        }
+        return replicasRemoved;
+    }
+
+    private void applyAssignment(TopicInfo topic, PartitionId partitionId) {
+        Replica existing = replicas.get(partitionId);
+        if (existing != null) {
+            existing.applyTopic(topic);
+            return;
+        }
+        ReplicaState state = logs.openLog(topic, partitionId);
+        if (state != null) {
+            Replica replica = new Replica(state, proposals, leaderSessions, transport);
+            replicas.put(partitionId, replica);
+            replicaListeners.forEach(listener -> listener.accept(replica));
+        }
+    }
+
+    /** The replica gets the new metadata first, so that its refusals name the new leader. */
+    private boolean closeRemovedReplica(TopicInfo topic, PartitionId partitionId) {
+        Replica replica = replicas.get(partitionId);
+        if (replica != null) {
+            replica.getState().setTopic(topic);
+        }
+        return closeReplica(partitionId);
+    }
+
+    private boolean closeTopic(TopicInfo topic) {
+        boolean replicasRemoved = false;
+        for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
+            replicasRemoved |= closeReplica(new PartitionId(topic.id(), partitionIndex));
+        }
+        return replicasRemoved;
+    }
+
+    private boolean closeReplica(PartitionId partitionId) {
+        Replica replica = replicas.remove(partitionId);
+        if (replica != null) {
+            replica.close();
+        }
+        return replica != null;
+    }
+
+    private boolean isAssigned(@Nullable PartitionInfo info) {
+        return info != null && info.replicas().contains(context.getBrokerId());
+    }
+
+    private @Nullable Leader findLeader(PartitionId partitionId) {
+        Replica replica = replicas.get(partitionId);
+        return replica == null ? null : replica.findLeader();
+    }
+
+    private @Nullable PartitionLog findLog(PartitionId partitionId) {
+        Replica replica = replicas.get(partitionId);
+        return replica == null ? null : replica.getState().getLog();
+    }
+
+    @Override
+    public int getIndex() {
+        return index;
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return context.getLoop();
+    }
+
+    @Override
+    public ClusterImage getImage() {
+        return context.getImage();
+    }
+
+    @Override
+    public @Nullable Partition findPartition(PartitionId partitionId) {
+        return replicas.get(partitionId);
+    }
+
+    @Override
+    public Collection<? extends Partition> getPartitions() {
+        return Collections.unmodifiableCollection(replicas.values());
+    }
+
+    @Override
+    public void addReplicaListener(Consumer<Partition> listener) {
+        replicaListeners.add(listener);
+        replicas.values().forEach(listener);
+    }
+}

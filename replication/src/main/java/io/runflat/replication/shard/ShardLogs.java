@@ -1,0 +1,75 @@
+package io.runflat.replication.shard;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.LogStore;
+import io.runflat.storage.PartitionLog;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds or creates the log of each replica among the broker's data directories. */
+final class ShardLogs {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardLogs.class);
+
+    private final ShardContext shard;
+    private final int shardIndex;
+    private final List<DataDirectory> directories;
+    private final boolean directoryMissing;
+
+    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories, boolean directoryMissing) {
+        this.shard = shard;
+        this.shardIndex = shardIndex;
+        this.directories = directories;
+        this.directoryMissing = directoryMissing;
+    }
+
+    /** Returns null if the log may be in a directory that could not be opened: an empty log must not stand in for it. */
+    @Nullable
+    ReplicaState openLog(TopicInfo topic, PartitionId partitionId) {
+        DirectoryId recordedId = topic.partitions().get(partitionId.index()).getDirectoryId(shard.getBrokerId());
+        DataDirectory directory = findDirectoryWithLog(partitionId)
+                .or(() -> directories.stream().filter(candidate -> candidate.getId().equals(recordedId)).findFirst())
+                .or(() -> directoryMissing && !recordedId.equals(DirectoryId.NONE) ? Optional.empty() : chooseDirectory(partitionId))
+                .orElse(null);
+        if (directory == null) {
+            LOG.warn("Replica {}-{} is offline: its directory {} is not available", topic.name(), partitionId.index(), recordedId);
+            return null;
+        }
+        LogStore store = directory.getLogStore(shardIndex);
+        PartitionLog log = store.findLog(partitionId);
+        return new ReplicaState(shard, directory, store, log != null ? log : store.createLog(partitionId), topic);
+    }
+
+    void deleteLogs(Predicate<PartitionId> condition) {
+        for (DataDirectory directory : directories) {
+            LogStore store = directory.getLogStore(shardIndex);
+            store.getLogs().stream().filter(log -> condition.test(log.getPartitionId())).forEach(store::deleteLog);
+        }
+    }
+
+    /** A directory that was absent for a while can hold an older copy, so the highest position wins. */
+    private Optional<DataDirectory> findDirectoryWithLog(PartitionId partitionId) {
+        return directories.stream()
+                .filter(directory -> directory.getLogStore(shardIndex).findLog(partitionId) != null)
+                .max(Comparator.comparing(directory -> Objects.requireNonNull(directory.getLogStore(shardIndex).findLog(partitionId))
+                        .getEndPosition()));
+    }
+
+    private Optional<DataDirectory> chooseDirectory(PartitionId partitionId) {
+        List<DataDirectory> usable = directories.stream().filter(directory -> directory.getHealth() != DirectoryHealth.FAILED).toList();
+        return usable.isEmpty()
+                ? Optional.empty()
+                : Optional.of(usable.get(Math.floorMod(partitionId.topicId().low() + partitionId.index(), usable.size())));
+    }
+}

@@ -1,0 +1,83 @@
+package io.runflat.replication.state;
+
+import io.runflat.common.EventLoop;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What all replicas of one shard share: identity, metadata, time and listener notification. */
+public final class ShardContext {
+    private static final long NOT_REGISTERED = -1;
+
+    private final int brokerId;
+    private final EventLoop loop;
+    private final Ticker ticker;
+    private final ArrayDeque<ReplicaState> changedReplicas = new ArrayDeque<>();
+    private final CoalescedTask notification;
+    private ClusterImage image = ClusterImage.EMPTY;
+    private long brokerEpoch = NOT_REGISTERED;
+
+    public ShardContext(int brokerId, EventLoop loop) {
+        this.brokerId = brokerId;
+        this.loop = loop;
+        this.ticker = new Ticker(loop);
+        this.notification = new CoalescedTask(loop, this::notifyListeners);
+    }
+
+    public int getBrokerId() {
+        return brokerId;
+    }
+
+    /** The epoch of this process's registration, which the first image contains. */
+    public long getBrokerEpoch() {
+        return brokerEpoch;
+    }
+
+    /** Returns false once another process has registered under this broker's ID. */
+    public boolean isCurrentIncarnation() {
+        BrokerInfo self = findBroker(brokerId);
+        return self != null && self.epoch() == brokerEpoch;
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public Ticker getTicker() {
+        return ticker;
+    }
+
+    /** See {@link Ticker}. */
+    public long getTimeMs() {
+        return ticker.getTimeMs();
+    }
+
+    public ClusterImage getImage() {
+        return image;
+    }
+
+    public void setImage(ClusterImage image) {
+        this.image = image;
+        if (brokerEpoch == NOT_REGISTERED) {
+            brokerEpoch = Objects.requireNonNull(findBroker(brokerId), "The first image lacks this broker's registration")
+                    .epoch();
+        }
+    }
+
+    public @Nullable BrokerInfo findBroker(int id) {
+        return image.brokers().get(id);
+    }
+
+    void scheduleNotification(ReplicaState replica) {
+        changedReplicas.add(replica);
+        notification.requestRun();
+    }
+
+    private void notifyListeners() {
+        for (int remaining = changedReplicas.size(); remaining > 0; remaining--) {
+            changedReplicas.remove().runListeners();
+        }
+    }
+}
