@@ -68,7 +68,8 @@ public final class Follower {
 
     void onData(InboundStream source, int epoch, long highWatermark, ByteBuf batches, int index, int length) {
         if (epoch < log.getEndEpoch() || epoch > leaderEpoch) {
-            throw new MalformedDataException("Leader of " + replica + " in epoch " + leaderEpoch + " sent epoch " + epoch + " after " + log.getEndPosition());
+            throw new MalformedDataException("Leader of " + replica + " in epoch " + leaderEpoch + " sent epoch "
+                    + epoch + " after " + log.getEndPosition());
         }
         boolean hasMarker = epoch > log.getEndEpoch();
         if (hasMarker) {
@@ -91,7 +92,8 @@ public final class Follower {
             if (!RecordBatches.isValid(batches, index, endIndex)
                     || RecordBatches.getBaseOffset(batches, index) != log.getEndOffset()
                     || RecordBatches.getLeaderEpoch(batches, index) != log.getEndEpoch()) {
-                throw new MalformedDataException("Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
+                throw new MalformedDataException(
+                        "Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
             }
             int size = RecordBatches.getSize(batches, index);
             if (!replica.getStore().hasCapacity(size)) {
@@ -106,7 +108,11 @@ public final class Follower {
 
     void onSnapshot(LogSnapshot snapshot) {
         if (snapshot.start().offset() >= log.getCommittedOffset() || mayDiscardCommittedData(snapshot.start())) {
-            LOG.info("Replica {} ends at {}, before the leader's log; continuing from {}", replica, log.getEndPosition(), snapshot.start());
+            LOG.info(
+                    "Replica {} ends at {}, before the leader's log; continuing from {}",
+                    replica,
+                    log.getEndPosition(),
+                    snapshot.start());
             resetLog(snapshot);
         }
     }
@@ -137,14 +143,20 @@ public final class Follower {
     /** Only an operator's forced election allows it. Otherwise this replica stops following and keeps its data. */
     private boolean mayDiscardCommittedData(LogPosition leaderPosition) {
         if (replica.getInfo().forcedElectionEpoch() > log.getEndEpoch()) {
-            LOG.warn("Discarding the log of {}, committed up to offset {}, after a forced election", replica, log.getCommittedOffset());
+            LOG.warn(
+                    "Discarding the log of {}, committed up to offset {}, after a forced election",
+                    replica,
+                    log.getCommittedOffset());
             return true;
         }
         CodeProbes.recordHit("replication.leader_lacks_committed_data");
         LOG.error(
                 "The leader of {} agrees with this replica only up to {}, but offset {} was committed: more disks lost data than"
                         + " min.insync.replicas covers. This replica keeps its log in {} and does not follow",
-                replica, leaderPosition, log.getCommittedOffset(), replica.getDirectory().getPath());
+                replica,
+                leaderPosition,
+                log.getCommittedOffset(),
+                replica.getDirectory().getPath());
         stop();
         return false;
     }

@@ -55,7 +55,8 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
         this.lastReceiveMs = shard.getTimeMs();
         this.lastUseMs = shard.getTimeMs();
-        this.connection = transport.connect(target.endpoint(), target.kind().getServiceName(target.shardIndex()), shard.getLoop(), this);
+        this.connection = transport.connect(
+                target.endpoint(), target.kind().getServiceName(target.shardIndex()), shard.getLoop(), this);
         shard.getTicker().createTask(this::onTick).activate();
     }
 
@@ -86,7 +87,8 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         if (closed) {
             return;
         }
-        ByteBuf message = connection.allocateMessage(FollowerMessages.HEADER_SIZE + sendQueue.size() * FollowerMessages.REPORT_ENTRY_SIZE);
+        ByteBuf message = connection.allocateMessage(
+                FollowerMessages.HEADER_SIZE + sendQueue.size() * FollowerMessages.REPORT_ENTRY_SIZE);
         FollowerMessages.writeHeader(message, echoTimeNanos, takeCredit());
         echoTimeNanos = FollowerMessages.NO_ECHO;
         while (!sendQueue.isEmpty()) {
@@ -133,7 +135,8 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         lastReceiveMs = shard.getTimeMs();
         consumedBytes += message.readableBytes();
         LeaderMessages.readMessage(message, this);
-        scheduleSend(target.kind() == SessionKind.LIVE && consumedBytes > target.kind().getWindowBytes() / 2);
+        scheduleSend(target.kind() == SessionKind.LIVE
+                && consumedBytes > target.kind().getWindowBytes() / 2);
     }
 
     @Override

@@ -111,7 +111,8 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private void sendQueued() {
         while (!closed && !sendQueue.isEmpty() && creditBytes > 0) {
             long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
-            ByteBuf message = startMessage(Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + OutboundStream.MAX_CHUNK_BYTES));
+            ByteBuf message = startMessage(
+                    Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + OutboundStream.MAX_CHUNK_BYTES));
             while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
                 sendQueue.remove().writeEntries(message);
             }
@@ -156,7 +157,8 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
         creditBytes += grantedBytes;
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             // Clamped, so that one pause of the follower does not raise its timeout by much.
-            long sampleNanos = Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getLagTimeoutMs()));
+            long sampleNanos =
+                    Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getLagTimeoutMs()));
             acknowledgmentDelayNanos += (sampleNanos - acknowledgmentDelayNanos) / DELAY_SMOOTHING_SAMPLES;
         }
     }

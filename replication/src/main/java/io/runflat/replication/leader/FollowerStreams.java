@@ -65,9 +65,10 @@ final class FollowerStreams {
 
     void onReport(ReplicaProgress follower, int partitionEpoch, long receivedOffset, long durableOffset) {
         if (receivedOffset > log.getEndOffset() || durableOffset > receivedOffset) {
-            throw new MalformedDataException("Broker " + follower.brokerId + " reported received offset " + receivedOffset
-                    + " and durable offset " + durableOffset + " for " + replica + ", which ends at "
-                    + new LogPosition(leader.getEpoch(), log.getEndOffset()));
+            throw new MalformedDataException(
+                    "Broker " + follower.brokerId + " reported received offset " + receivedOffset
+                            + " and durable offset " + durableOffset + " for " + replica + ", which ends at "
+                            + new LogPosition(leader.getEpoch(), log.getEndOffset()));
         }
         follower.reportedPartitionEpoch = partitionEpoch;
         follower.receivedOffset = receivedOffset;
@@ -107,7 +108,8 @@ final class FollowerStreams {
                 busy = true;
             }
             if (follower.isRequired()) {
-                follower.lag.updateStatus(nowMs, follower.receivedOffset, log.getEndOffset(), getLagTimeoutMs(follower));
+                follower.lag.updateStatus(
+                        nowMs, follower.receivedOffset, log.getEndOffset(), getLagTimeoutMs(follower));
                 busy |= follower.receivedOffset < log.getEndOffset() || follower.streamLost;
             } else {
                 busy |= stream != null && !follower.lag.isReadmissionDue(nowMs);

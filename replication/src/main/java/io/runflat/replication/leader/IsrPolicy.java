@@ -43,7 +43,8 @@ final class IsrPolicy {
         if (proposer.hasOpenProposal() || !hasMemberToRemove()) {
             return;
         }
-        List<ReplicaProgress> removed = replicaSet.getReplicas().stream().filter(this::shouldRemove).toList();
+        List<ReplicaProgress> removed =
+                replicaSet.getReplicas().stream().filter(this::shouldRemove).toList();
         List<Integer> isr = new ArrayList<>(replica.getInfo().isr());
         isr.removeAll(removed.stream().map(member -> member.brokerId).toList());
         if (isr.size() >= replica.getInfo().minInsyncReplicas()) {
@@ -62,11 +63,15 @@ final class IsrPolicy {
         List<Admission> admissions = new ArrayList<>();
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
             Subscription subscription = follower.subscription;
-            if (subscription != null && !follower.inIsr && hasCaughtUp(follower) && isEligible(follower, subscription)) {
+            if (subscription != null
+                    && !follower.inIsr
+                    && hasCaughtUp(follower)
+                    && isEligible(follower, subscription)) {
                 follower.admissionPending = true;
                 follower.lag.resetProbe(shard.getTimeMs());
                 isr.add(follower.brokerId);
-                admissions.add(new Admission(follower.brokerId, subscription.brokerEpoch(), subscription.directoryId()));
+                admissions.add(
+                        new Admission(follower.brokerId, subscription.brokerEpoch(), subscription.directoryId()));
             }
         }
         if (!admissions.isEmpty()) {
@@ -87,21 +92,21 @@ final class IsrPolicy {
     }
 
     /** Completes a reassignment or a raise of {@code min.insync.replicas}. Returns whether one is still in progress. */
-boolean proposeCompletions() {
-PartitionInfo info = replica.getInfo();
-long highWatermark = replica.getLog().getCommittedOffset();
-boolean copyCountRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
-if (!proposer.hasOpenProposal()) {
-if (replicaSet.canDropOldReplicas(highWatermark)) {
-proposer.propose(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
-} else if (copyCountRaised && replicaSet.hasRequiredCopies(highWatermark)) {
-proposer.propose(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
-}
-}
-return copyCountRaised || !info.targetReplicas().isEmpty();
-}
+    boolean proposeCompletions() {
+        PartitionInfo info = replica.getInfo();
+        long highWatermark = replica.getLog().getCommittedOffset();
+        boolean copyCountRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
+        if (!proposer.hasOpenProposal()) {
+            if (replicaSet.canDropOldReplicas(highWatermark)) {
+                proposer.propose(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
+            } else if (copyCountRaised && replicaSet.hasRequiredCopies(highWatermark)) {
+                proposer.propose(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
+            }
+        }
+        return copyCountRaised || !info.targetReplicas().isEmpty();
+    }
 
-private boolean isEligible(ReplicaProgress follower, Subscription subscription) {
+    private boolean isEligible(ReplicaProgress follower, Subscription subscription) {
         BrokerInfo broker = shard.findBroker(follower.brokerId);
         return broker != null
                 && broker.epoch() == subscription.brokerEpoch()
@@ -119,7 +124,9 @@ private boolean isEligible(ReplicaProgress follower, Subscription subscription) 
     }
 
     private boolean shouldRemove(ReplicaProgress member) {
-        return member.inIsr && !isSelf(member) && (member.streamLost || member.lag.getStatus() != LagDetector.Status.IN_SYNC);
+        return member.inIsr
+                && !isSelf(member)
+                && (member.streamLost || member.lag.getStatus() != LagDetector.Status.IN_SYNC);
     }
 
     private boolean isAvailable(ReplicaProgress member, PartitionInfo info) {

@@ -38,7 +38,8 @@ final class IsrProposer {
 
     void propose(Action action, List<Integer> isr, List<Admission> admissions) {
         PartitionInfo info = replica.getInfo();
-        Proposal proposal = new Proposal(replica.getId(), info.leaderEpoch(), info.partitionEpoch(), action, isr, admissions);
+        Proposal proposal =
+                new Proposal(replica.getId(), info.leaderEpoch(), info.partitionEpoch(), action, isr, admissions);
         openProposal = proposal;
         send(proposal);
     }
@@ -64,7 +65,9 @@ final class IsrProposer {
             default -> {
                 CodeProbes.recordHit("replication.proposal_refused");
                 LOG.debug("Controller refused {} for {}: {}", proposal, replica, error);
-                retryIfOpen(proposal, () -> propose(Action.CHANGE_ISR, replica.getInfo().isr(), List.of()));
+                retryIfOpen(
+                        proposal,
+                        () -> propose(Action.CHANGE_ISR, replica.getInfo().isr(), List.of()));
             }
         }
     }

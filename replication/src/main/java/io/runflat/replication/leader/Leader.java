@@ -86,7 +86,8 @@ public final class Leader {
         long classification = producerId == RecordBatches.NO_PRODUCER_ID
                 ? ProducerHistory.NEXT_IN_SEQUENCE
                 : log.getProducerHistory()
-                        .classifyBatch(producerId, RecordBatches.getProducerEpoch(source, index), baseSequence, recordCount);
+                        .classifyBatch(
+                                producerId, RecordBatches.getProducerEpoch(source, index), baseSequence, recordCount);
 
         if (classification >= 0) {
             CodeProbes.recordHit("replication.duplicate_batch");
@@ -199,7 +200,11 @@ public final class Leader {
             replica.notifyListeners();
         }
         if (highWatermark > log.getCommittedOffset()) {
-            Checks.checkState(highWatermark <= log.getEndOffset(), "High watermark passes the log end", highWatermark, log.getEndOffset());
+            Checks.checkState(
+                    highWatermark <= log.getEndOffset(),
+                    "High watermark passes the log end",
+                    highWatermark,
+                    log.getEndOffset());
             replica.advanceHighWatermark(highWatermark);
             tickTask.activate();
             pendingAppends.completeUpTo(highWatermark);

@@ -40,7 +40,12 @@ final class OutboundStream implements BatchSink {
     private @Nullable SessionKind nextSession;
     private @Nullable ByteBuf currentMessage;
 
-    OutboundStream(FollowerStreams owner, FollowerSession session, ReplicaProgress follower, PartitionLog log, Subscription subscription) {
+    OutboundStream(
+            FollowerStreams owner,
+            FollowerSession session,
+            ReplicaProgress follower,
+            PartitionLog log,
+            Subscription subscription) {
         this.owner = owner;
         this.session = session;
         this.follower = follower;
@@ -153,9 +158,13 @@ final class OutboundStream implements BatchSink {
     private ReadStatus writeLog(ByteBuf message) {
         int chunkEndIndex = message.writerIndex() + MAX_CHUNK_BYTES;
         while (true) {
-            LogPosition nextMarker = sentEpoch == log.getEndEpoch() ? null : log.getEpochHistory().findNextMarker(sentEpoch);
+            LogPosition nextMarker = sentEpoch == log.getEndEpoch()
+                    ? null
+                    : log.getEpochHistory().findNextMarker(sentEpoch);
             long epochEndOffset = nextMarker == null ? log.getEndOffset() : nextMarker.offset();
-            ReadStatus status = sentEpoch == LogPosition.NO_EPOCH ? ReadStatus.OK : writeData(message, epochEndOffset, chunkEndIndex);
+            ReadStatus status = sentEpoch == LogPosition.NO_EPOCH
+                    ? ReadStatus.OK
+                    : writeData(message, epochEndOffset, chunkEndIndex);
             if (nextMarker == null || sentOffset < epochEndOffset) {
                 return status;
             }

@@ -33,7 +33,8 @@ final class PendingAppends {
     void failExpired(long nowMs) {
         if (!appends.isEmpty() && nowMs > nextDeadlineMs) {
             failMatching(append -> nowMs > append.deadlineMs(), PartitionError.REQUEST_TIMED_OUT);
-            nextDeadlineMs = appends.stream().mapToLong(Append::deadlineMs).min().orElse(Long.MAX_VALUE);
+            nextDeadlineMs =
+                    appends.stream().mapToLong(Append::deadlineMs).min().orElse(Long.MAX_VALUE);
         }
     }
 

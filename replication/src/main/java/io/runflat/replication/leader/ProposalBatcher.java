@@ -34,7 +34,8 @@ public final class ProposalBatcher {
     }
 
     private void sendBatch() {
-        AlterPartitionsRequest request = new AlterPartitionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), proposals);
+        AlterPartitionsRequest request =
+                new AlterPartitionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), proposals);
         List<Consumer<ControllerError>> batchCallbacks = callbacks;
         proposals = new ArrayList<>();
         callbacks = new ArrayList<>();

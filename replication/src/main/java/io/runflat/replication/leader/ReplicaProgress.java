@@ -45,12 +45,12 @@ final class ReplicaProgress {
         return inIsr || admissionPending;
     }
 
-
     /** Subscriptions arrive on different connections, so an older one can follow a newer one. */
     boolean isSupersededBy(Subscription candidate) {
         return subscription == null
                 || candidate.brokerEpoch() > subscription.brokerEpoch()
-                || (candidate.brokerEpoch() == subscription.brokerEpoch() && candidate.streamId() > subscription.streamId());
+                || (candidate.brokerEpoch() == subscription.brokerEpoch()
+                        && candidate.streamId() > subscription.streamId());
     }
 
     /** Forgets the earlier reports, since the follower may have restarted or lost its log. */

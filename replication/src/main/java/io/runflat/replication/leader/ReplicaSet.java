@@ -78,10 +78,10 @@ final class ReplicaSet {
     }
 
     boolean hasRequiredCopies(long highWatermark) {
-return findDurableOffset(minInsyncReplicas, false) >= highWatermark;
-}
+        return findDurableOffset(minInsyncReplicas, false) >= highWatermark;
+    }
 
-/** Returns the highest offset that is durable on {@code copyCount} ISR members. Quadratic, but allocation-free. */
+    /** Returns the highest offset that is durable on {@code copyCount} ISR members. Quadratic, but allocation-free. */
     private long findDurableOffset(int copyCount, boolean targetsOnly) {
         long highest = BEFORE_MARKER;
         for (int i = 0; i < replicas.size(); i++) {

@@ -42,7 +42,10 @@ public final class LeaderMessages {
 
     /** Returns the index at which the caller writes the batches, before it calls {@link #finishData}. */
     public static int startData(ByteBuf message, long streamId, int epoch, long highWatermark) {
-        Fields.writeEntryHeader(message, DATA, streamId).writeInt(epoch).writeLong(highWatermark).writeInt(0);
+        Fields.writeEntryHeader(message, DATA, streamId)
+                .writeInt(epoch)
+                .writeLong(highWatermark)
+                .writeInt(0);
         return message.writerIndex();
     }
 

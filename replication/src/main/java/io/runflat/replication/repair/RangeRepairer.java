@@ -69,7 +69,8 @@ public final class RangeRepairer {
         while (offset < request.endOffset()
                 && RecordBatches.isValid(batches, index, batches.writerIndex())
                 && RecordBatches.getBaseOffset(batches, index) == offset
-                && RecordBatches.getLeaderEpoch(batches, index) == replica.getLog().getEpochHistory().findEpochOfOffset(offset)) {
+                && RecordBatches.getLeaderEpoch(batches, index)
+                        == replica.getLog().getEpochHistory().findEpochOfOffset(offset)) {
             offset = RecordBatches.getEndOffset(batches, index);
             index += RecordBatches.getSize(batches, index);
         }
@@ -102,7 +103,12 @@ public final class RangeRepairer {
             }
             finish();
             CodeProbes.recordHit("replication.range_repaired");
-            LOG.warn("Repairing {} bytes of {} at offset {} from broker {}", length, replica, request.startOffset(), peerId);
+            LOG.warn(
+                    "Repairing {} bytes of {} at offset {} from broker {}",
+                    length,
+                    replica,
+                    request.startOffset(),
+                    peerId);
             replica.getLog().repairRange(batches.slice(batches.readerIndex(), length));
         }
 

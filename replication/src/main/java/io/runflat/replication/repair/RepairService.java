@@ -21,7 +21,8 @@ public final class RepairService implements ConnectionListener {
     private final Function<PartitionId, @Nullable PartitionLog> logLookup;
     private boolean closed;
 
-    public RepairService(EventLoop loop, Connection connection, Function<PartitionId, @Nullable PartitionLog> logLookup) {
+    public RepairService(
+            EventLoop loop, Connection connection, Function<PartitionId, @Nullable PartitionLog> logLookup) {
         this.loop = loop;
         this.connection = connection;
         this.logLookup = logLookup;

@@ -41,7 +41,8 @@ final class AppendQueue {
             forward(source, index, length, timeoutMs, callback);
         } else {
             long deadlineMs = state.getShard().getTimeMs() + Math.min(timeoutMs, MAX_WAIT_MS);
-            heldAppends.add(new HeldAppend(ByteBufUtil.getBytes(source, index, length), timeoutMs, deadlineMs, callback));
+            heldAppends.add(
+                    new HeldAppend(ByteBufUtil.getBytes(source, index, length), timeoutMs, deadlineMs, callback));
             releaseTask.activate();
         }
     }
@@ -66,7 +67,9 @@ final class AppendQueue {
     private void refuseAll() {
         CodeProbes.recordHit("replication.held_appends_refused");
         Leader leader = replica.findLeader();
-        PartitionError error = leader == null || leader.isDraining() ? PartitionError.NOT_LEADER_OR_FOLLOWER : PartitionError.STORAGE_ERROR;
+        PartitionError error = leader == null || leader.isDraining()
+                ? PartitionError.NOT_LEADER_OR_FOLLOWER
+                : PartitionError.STORAGE_ERROR;
         List<HeldAppend> refused = List.copyOf(heldAppends);
         heldAppends.clear();
         refused.forEach(append -> append.callback().onAppendComplete(error, -1));
@@ -75,9 +78,11 @@ final class AppendQueue {
     private boolean mustWait(int length) {
         Leader leader = replica.findLeader();
         if (leader == null) {
-return replica.isLeadershipExpected();
-}
-return leader.isDraining() || !state.getStore().hasCapacity(length) || state.getLog().exceedsUncommittedLimit(length);
+            return replica.isLeadershipExpected();
+        }
+        return leader.isDraining()
+                || !state.getStore().hasCapacity(length)
+                || state.getLog().exceedsUncommittedLimit(length);
     }
 
     private void forward(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {

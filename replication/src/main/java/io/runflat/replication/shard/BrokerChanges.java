@@ -9,7 +9,8 @@ final class BrokerChanges {
     private BrokerChanges() {}
 
     static boolean affectReplication(ClusterImage previous, ClusterImage current) {
-        return current.brokers().values().stream().anyMatch(broker -> hasChanged(previous.brokers().get(broker.id()), broker));
+        return current.brokers().values().stream()
+                .anyMatch(broker -> hasChanged(previous.brokers().get(broker.id()), broker));
     }
 
     private static boolean hasChanged(@Nullable BrokerInfo previous, BrokerInfo current) {
@@ -17,6 +18,7 @@ final class BrokerChanges {
                 || previous.epoch() != current.epoch()
                 || previous.fenced() != current.fenced()
                 || previous.shuttingDown() != current.shuttingDown()
-                || current.directories().stream().anyMatch(directory -> previous.getDirectoryHealth(directory.id()) != directory.health());
+                || current.directories().stream()
+                        .anyMatch(directory -> previous.getDirectoryHealth(directory.id()) != directory.health());
     }
 }

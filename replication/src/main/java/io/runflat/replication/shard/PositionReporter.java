@@ -44,7 +44,8 @@ final class PositionReporter {
         }
         List<Answer> answers = replicas.stream()
                 .map(Replica::getState)
-                .filter(replica -> replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED)
+                .filter(replica ->
+                        replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED)
                 .map(PositionReporter::createAnswer)
                 .toList();
         if (answers.isEmpty()) {
@@ -52,12 +53,17 @@ final class PositionReporter {
         }
         requestInFlight = true;
         nextReportTimeMs = shard.getTimeMs() + REPEAT_INTERVAL_MS;
-        ReportPositionsRequest request = new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), answers);
+        ReportPositionsRequest request =
+                new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), answers);
         controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), _ -> requestInFlight = false);
         return true;
     }
 
     private static Answer createAnswer(ReplicaState replica) {
-        return new Answer(replica.getId(), replica.getInfo().leaderEpoch(), replica.getDirectory().getId(), replica.getLog().getEndPosition());
+        return new Answer(
+                replica.getId(),
+                replica.getInfo().leaderEpoch(),
+                replica.getDirectory().getId(),
+                replica.getLog().getEndPosition());
     }
 }

@@ -92,7 +92,8 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     private void applyConfig() {
         TopicConfig config = state.getTopic().config();
-        log.setConfig(new LogConfig(config.retentionMs(), config.retentionBytes(), config.segmentBytes(), config.segmentMs()));
+        log.setConfig(new LogConfig(
+                config.retentionMs(), config.retentionBytes(), config.segmentBytes(), config.segmentMs()));
     }
 
     private void startRole() {
@@ -159,7 +160,9 @@ final class Replica implements Partition, PartitionLog.Listener {
     public PartitionError checkLeader(int leaderEpoch) {
         int currentEpoch = state.getInfo().leaderEpoch();
         if (leaderEpoch != ANY_EPOCH && leaderEpoch != currentEpoch && !closed) {
-            return leaderEpoch < currentEpoch ? PartitionError.FENCED_LEADER_EPOCH : PartitionError.UNKNOWN_LEADER_EPOCH;
+            return leaderEpoch < currentEpoch
+                    ? PartitionError.FENCED_LEADER_EPOCH
+                    : PartitionError.UNKNOWN_LEADER_EPOCH;
         }
         return leader == null ? PartitionError.NOT_LEADER_OR_FOLLOWER : PartitionError.NONE;
     }
@@ -215,7 +218,9 @@ final class Replica implements Partition, PartitionLog.Listener {
             return ReadStatus.FAILED;
         }
         long highWatermark = log.getCommittedOffset();
-        return offset >= highWatermark ? ReadStatus.OK : log.read(offset, highWatermark, maxBytes, allowOversizedBatch, sink);
+        return offset >= highWatermark
+                ? ReadStatus.OK
+                : log.read(offset, highWatermark, maxBytes, allowOversizedBatch, sink);
     }
 
     @Override

@@ -42,7 +42,13 @@ final class ReplicaShard implements Shard {
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
     private final List<Consumer<Partition>> replicaListeners = new ArrayList<>();
 
-    ReplicaShard(int index, int shardCount, ShardContext context, ShardLogs logs, Transport transport, ControllerChannel controller) {
+    ReplicaShard(
+            int index,
+            int shardCount,
+            ShardContext context,
+            ShardLogs logs,
+            Transport transport,
+            ControllerChannel controller) {
         this.index = index;
         this.shardCount = shardCount;
         this.context = context;
@@ -54,9 +60,15 @@ final class ReplicaShard implements Shard {
         this.positionReporter = new PositionReporter(context, controller, replicas.values());
         EventLoop loop = context.getLoop();
         for (SessionKind kind : SessionKind.values()) {
-            transport.registerService(kind.getServiceName(index), loop, connection -> followerSessions.acceptConnection(kind, connection));
+            transport.registerService(
+                    kind.getServiceName(index),
+                    loop,
+                    connection -> followerSessions.acceptConnection(kind, connection));
         }
-        transport.registerService(RepairRequest.getServiceName(index), loop, connection -> new RepairService(loop, connection, this::findLog));
+        transport.registerService(
+                RepairRequest.getServiceName(index),
+                loop,
+                connection -> new RepairService(loop, connection, this::findLog));
     }
 
     @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.

@@ -39,11 +39,19 @@ final class ShardLogs {
     ReplicaState openLog(TopicInfo topic, PartitionId partitionId) {
         DirectoryId recordedId = topic.partitions().get(partitionId.index()).getDirectoryId(shard.getBrokerId());
         DataDirectory directory = findDirectoryWithLog(partitionId)
-                .or(() -> directories.stream().filter(candidate -> candidate.getId().equals(recordedId)).findFirst())
-                .or(() -> directoryMissing && !recordedId.equals(DirectoryId.NONE) ? Optional.empty() : chooseDirectory(partitionId))
+                .or(() -> directories.stream()
+                        .filter(candidate -> candidate.getId().equals(recordedId))
+                        .findFirst())
+                .or(() -> directoryMissing && !recordedId.equals(DirectoryId.NONE)
+                        ? Optional.empty()
+                        : chooseDirectory(partitionId))
                 .orElse(null);
         if (directory == null) {
-            LOG.warn("Replica {}-{} is offline: its directory {} is not available", topic.name(), partitionId.index(), recordedId);
+            LOG.warn(
+                    "Replica {}-{} is offline: its directory {} is not available",
+                    topic.name(),
+                    partitionId.index(),
+                    recordedId);
             return null;
         }
         LogStore store = directory.getLogStore(shardIndex);
@@ -54,7 +62,9 @@ final class ShardLogs {
     void deleteLogs(Predicate<PartitionId> condition) {
         for (DataDirectory directory : directories) {
             LogStore store = directory.getLogStore(shardIndex);
-            store.getLogs().stream().filter(log -> condition.test(log.getPartitionId())).forEach(store::deleteLog);
+            store.getLogs().stream()
+                    .filter(log -> condition.test(log.getPartitionId()))
+                    .forEach(store::deleteLog);
         }
     }
 
@@ -62,14 +72,18 @@ final class ShardLogs {
     private Optional<DataDirectory> findDirectoryWithLog(PartitionId partitionId) {
         return directories.stream()
                 .filter(directory -> directory.getLogStore(shardIndex).findLog(partitionId) != null)
-                .max(Comparator.comparing(directory -> Objects.requireNonNull(directory.getLogStore(shardIndex).findLog(partitionId))
+                .max(Comparator.comparing(directory -> Objects.requireNonNull(
+                                directory.getLogStore(shardIndex).findLog(partitionId))
                         .getEndPosition()));
     }
 
     private Optional<DataDirectory> chooseDirectory(PartitionId partitionId) {
-        List<DataDirectory> usable = directories.stream().filter(directory -> directory.getHealth() != DirectoryHealth.FAILED).toList();
+        List<DataDirectory> usable = directories.stream()
+                .filter(directory -> directory.getHealth() != DirectoryHealth.FAILED)
+                .toList();
         return usable.isEmpty()
                 ? Optional.empty()
-                : Optional.of(usable.get(Math.floorMod(partitionId.topicId().low() + partitionId.index(), usable.size())));
+                : Optional.of(
+                        usable.get(Math.floorMod(partitionId.topicId().low() + partitionId.index(), usable.size())));
     }
 }

@@ -22,7 +22,8 @@ public final class ReplicaState {
 
     private boolean notificationScheduled;
 
-    public ReplicaState(ShardContext shard, DataDirectory directory, LogStore store, PartitionLog log, TopicInfo topic) {
+    public ReplicaState(
+            ShardContext shard, DataDirectory directory, LogStore store, PartitionLog log, TopicInfo topic) {
         this.shard = shard;
         this.directory = directory;
         this.store = store;

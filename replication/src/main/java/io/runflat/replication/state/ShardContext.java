@@ -61,7 +61,8 @@ public final class ShardContext {
     public void setImage(ClusterImage image) {
         this.image = image;
         if (brokerEpoch == NOT_REGISTERED) {
-            brokerEpoch = Objects.requireNonNull(findBroker(brokerId), "The first image lacks this broker's registration")
+            brokerEpoch = Objects.requireNonNull(
+                            findBroker(brokerId), "The first image lacks this broker's registration")
                     .epoch();
         }
     }
