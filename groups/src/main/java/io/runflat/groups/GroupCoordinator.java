@@ -1,0 +1,177 @@
+package io.runflat.groups;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.groups.log.LogReplayer;
+import io.runflat.groups.log.LogReplayer.Progress;
+import io.runflat.groups.log.LogTrimmer;
+import io.runflat.groups.log.LogWriter;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupOffsets;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.Shard;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one local replica of the offsets topic, and serves its groups while that replica leads. Owned by the shard's
+ * event loop.
+ *
+ * <p>A request is served only if the leader's epoch marker is committed and every entry below the high watermark is
+ * applied, so it sees every write that any coordinator has acknowledged up to this epoch.
+ */
+final class GroupCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
+    private static final long READ_RETRY_DELAY_MS = 1_000;
+
+    private final GroupConfig config;
+    private final Shard shard;
+    private final EventLoop loop;
+    private final Partition partition;
+    private final RandomGenerator random;
+    private final LogReplayer replayer;
+    private final LogWriter writer;
+    private @Nullable Leadership leadership;
+    private boolean refreshScheduled;
+    private int replayedForcedElectionEpoch = -1;
+
+    GroupCoordinator(GroupConfig config, Shard shard, Partition partition, RandomGenerator random) {
+        this.config = config;
+        this.shard = shard;
+        this.loop = shard.getLoop();
+        this.partition = partition;
+        this.random = random;
+        this.replayer = new LogReplayer(partition);
+        this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
+    }
+
+    /** {@code onClosed} runs once the replica is deleted or its directory has failed. */
+    void start(Runnable onClosed) {
+        partition.addListener(() -> {
+            refreshState();
+            if (partition.isClosed()) {
+                onClosed.run();
+            }
+        });
+        scheduleRefresh(0);
+    }
+
+    /** Runs exactly one of the two arguments, inline. */
+    void serveRequest(Consumer<Leadership> request, Consumer<GroupError> onRefused) {
+        boolean caughtUp = refreshState();
+        if (leadership != null && caughtUp) {
+            request.accept(leadership);
+        } else if (isLeader() || (!partition.isClosed() && partition.isLeadershipExpected())) {
+            onRefused.accept(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+        } else {
+            onRefused.accept(GroupError.NOT_COORDINATOR);
+        }
+    }
+
+    /**
+     * Reads behind a barrier entry. A leader that was replaced without noticing cannot commit one, so it cannot return
+     * offsets that its successor has overwritten.
+     */
+    void fetchOffsets(String groupId, Consumer<GroupOffsets> callback) {
+        Consumer<GroupError> onFailed = error -> callback.accept(GroupOffsets.createFailure(error));
+        serveRequest(
+                _ -> writer.writeBarrier(error -> {
+                    if (error == GroupError.NONE) {
+                        serveRequest(leader -> callback.accept(leader.offsets().getOffsets(groupId)), onFailed);
+                    } else {
+                        onFailed.accept(error);
+                    }
+                }),
+                onFailed);
+    }
+
+    private boolean isLeader() {
+        return !partition.isClosed() && partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE;
+    }
+
+    /** Follows the replica's role and log. Returns whether every committed entry is applied. */
+    private boolean refreshState() {
+        boolean eligible = isLeader() && partition.isMarkerCommitted();
+        if (leadership != null
+                && (!eligible || leadership.leaderEpoch() != partition.getInfo().leaderEpoch())) {
+            LOG.debug(
+                    "Stopped coordinating offsets topic partition {}",
+                    partition.getId().index());
+            leadership.close();
+            leadership = null;
+        }
+        if (partition.isClosed() || !replayLog(eligible)) {
+            return false;
+        }
+        if (eligible) {
+            if (leadership == null) {
+                leadership = startLeadership();
+            }
+            leadership.trimmer().trimIfDue();
+        }
+        return true;
+    }
+
+    private boolean replayLog(boolean leading) {
+        int forcedElectionEpoch = partition.getInfo().forcedElectionEpoch();
+        if (leading && forcedElectionEpoch != replayedForcedElectionEpoch) {
+            // A forced election may have removed entries that this replica applied earlier.
+            replayedForcedElectionEpoch = forcedElectionEpoch;
+            replayer.restartReplay();
+        }
+        Progress progress = replayer.replayStep();
+        switch (progress) {
+            case CAUGHT_UP, READ_PENDING -> {}
+            case MORE_AVAILABLE -> scheduleRefresh(0);
+            case FAILED -> scheduleRefresh(READ_RETRY_DELAY_MS);
+            case SNAPSHOT_MISSING -> {
+                if (leading) {
+                    recoverFromLostSnapshot();
+                }
+            }
+        }
+        return progress == Progress.CAUGHT_UP;
+    }
+
+    private void recoverFromLostSnapshot() {
+        CodeProbes.recordHit("groups.snapshot_lost");
+        LOG.error(
+                "Offsets topic partition {} has no complete snapshot after a forced election; offsets committed below log start offset {} are lost",
+                partition.getId().index(),
+                partition.getLogStartOffset());
+        replayer.restartWithoutSnapshot();
+        scheduleRefresh(0);
+    }
+
+    private Leadership startLeadership() {
+        int leaderEpoch = partition.getInfo().leaderEpoch();
+        LOG.debug(
+                "Coordinating offsets topic partition {} in leader epoch {}",
+                partition.getId().index(),
+                leaderEpoch);
+        LiveGroups groups = new LiveGroups(config, loop, random, replayer, writer);
+        return new Leadership(
+                leaderEpoch,
+                groups,
+                new OffsetManager(config, shard, replayer, writer, groups),
+                new LogTrimmer(partition, loop, config, replayer, writer, this::refreshState),
+                loop.schedulePeriodic(
+                        config.retentionCheckIntervalMs(),
+                        () -> serveRequest(leader -> leader.offsets().expireOffsets(), _ -> {})));
+    }
+
+    private void scheduleRefresh(long delayMs) {
+        if (!refreshScheduled) {
+            refreshScheduled = true;
+            loop.scheduleMs(delayMs, () -> {
+                refreshScheduled = false;
+                refreshState();
+            });
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package io.runflat.groups;
+
+import io.runflat.common.PartitionId;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.CoordinatorLookup;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.GroupDescription;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupOffsets;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.JoinRequest;
+import io.runflat.groups.model.JoinResult;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.SyncRequest;
+import io.runflat.groups.model.SyncResult;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.replication.Shard;
+import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The broker's consumer groups. Thread-safe.
+ *
+ * <p>Each callback runs exactly once, on a shard's event loop and never inline. Requests for one group from one thread
+ * take effect in call order.
+ */
+public final class GroupCoordinators {
+    private final Shards shards;
+    private final OffsetsTopic offsetsTopic;
+    private final List<ShardCoordinators> coordinatorsByShard = new ArrayList<>();
+
+    private GroupCoordinators(Shards shards, OffsetsTopic offsetsTopic) {
+        this.shards = shards;
+        this.offsetsTopic = offsetsTopic;
+    }
+
+    /**
+     * Starts to follow the local replicas of the offsets topic. Uses {@code random} only during the call.
+     *
+     * @param topicDefaults the source of the offsets topic's {@code min.insync.replicas}
+     */
+    public static GroupCoordinators start(
+            GroupConfig config,
+            TopicDefaults topicDefaults,
+            Shards shards,
+            ControllerChannel controller,
+            RandomGenerator random) {
+        GroupCoordinators result =
+                new GroupCoordinators(shards, new OffsetsTopic(config, topicDefaults, shards, controller));
+        for (Shard shard : shards.getShards()) {
+            ShardCoordinators coordinators =
+                    new ShardCoordinators(config, shard, new SplittableRandom(random.nextLong()));
+            result.coordinatorsByShard.add(coordinators);
+            shard.getLoop().execute(coordinators::start);
+        }
+        return result;
+    }
+
+    /** Returns one lookup per group ID, in order. Creates the offsets topic if it does not exist. */
+    public void findCoordinators(List<String> groupIds, Consumer<List<CoordinatorLookup>> callback) {
+        offsetsTopic.findCoordinators(groupIds, callback);
+    }
+
+    /** Completes when the join phase ends, which may take the group's rebalance timeout. */
+    public void joinGroup(JoinRequest request, Consumer<JoinResult> callback) {
+        submitMemberRequest(
+                request.groupId(),
+                leader -> leader.groups().joinGroup(request, callback),
+                error -> callback.accept(
+                        JoinResult.createFailure(error, request.member().memberId())));
+    }
+
+    /** Completes once the leader's assignment is committed. */
+    public void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
+        submitMemberRequest(
+                request.groupId(),
+                leader -> leader.groups().syncGroup(request, callback),
+                error -> callback.accept(SyncResult.createFailure(error)));
+    }
+
+    public void sendHeartbeat(String groupId, MemberIdentity member, int generation, Consumer<GroupError> callback) {
+        submitMemberRequest(
+                groupId,
+                leader -> callback.accept(leader.groups().processHeartbeat(groupId, member, generation)),
+                callback);
+    }
+
+    public void leaveGroup(
+            String groupId, List<MemberIdentity> members, Consumer<ItemErrors<MemberIdentity>> callback) {
+        submitMemberRequest(
+                groupId,
+                leader -> callback.accept(leader.groups().leaveGroup(groupId, members)),
+                error -> callback.accept(ItemErrors.createUniform(error)));
+    }
+
+    /** Completes once the accepted offsets are committed, which they are atomically. */
+    public void commitOffsets(CommitRequest request, Consumer<ItemErrors<PartitionId>> callback) {
+        submitRequest(
+                request.groupId(),
+                leader -> leader.offsets().commitOffsets(request, callback),
+                error -> callback.accept(ItemErrors.createUniform(error)));
+    }
+
+    /** Returns only committed offsets, and reflects every write that was acknowledged before this call. */
+    public void fetchOffsets(String groupId, Consumer<GroupOffsets> callback) {
+        routeRequest(
+                groupId,
+                coordinator -> coordinator.fetchOffsets(groupId, callback),
+                error -> callback.accept(GroupOffsets.createFailure(error)));
+    }
+
+    public void deleteOffsets(
+            String groupId, List<PartitionId> partitions, Consumer<ItemErrors<PartitionId>> callback) {
+        submitMemberRequest(
+                groupId,
+                leader -> leader.offsets().deleteOffsets(groupId, partitions, callback),
+                error -> callback.accept(ItemErrors.createUniform(error)));
+    }
+
+    public void describeGroup(String groupId, Consumer<GroupDescription> callback) {
+        submitRequest(
+                groupId,
+                leader -> callback.accept(leader.groups().describeGroup(groupId)),
+                error -> callback.accept(GroupDescription.createFailure(error)));
+    }
+
+    /** Deletes an empty group with its offsets. */
+    public void deleteGroup(String groupId, Consumer<GroupError> callback) {
+        submitRequest(groupId, leader -> leader.groups().deleteGroup(groupId, callback), callback);
+    }
+
+    public void listGroups(Consumer<GroupListing> callback) {
+        collectGroups(0, new ArrayList<>(), callback);
+    }
+
+    private void collectGroups(int shardIndex, List<GroupListing.Entry> groups, Consumer<GroupListing> callback) {
+        shards.getShards().get(shardIndex).getLoop().execute(() -> {
+            GroupListing listing = coordinatorsByShard.get(shardIndex).listGroups();
+            groups.addAll(listing.groups());
+            if (listing.error() != GroupError.NONE) {
+                callback.accept(listing);
+            } else if (shardIndex + 1 < coordinatorsByShard.size()) {
+                collectGroups(shardIndex + 1, groups, callback);
+            } else {
+                callback.accept(new GroupListing(GroupError.NONE, groups));
+            }
+        });
+    }
+
+    /** The empty group ID may hold offsets, which old clients commit by default, but no members. */
+    private void submitMemberRequest(String groupId, Consumer<Leadership> request, Consumer<GroupError> onRefused) {
+        if (groupId.isEmpty()) {
+            refuseRequest(GroupError.INVALID_GROUP_ID, onRefused);
+        } else {
+            submitRequest(groupId, request, onRefused);
+        }
+    }
+
+    private void submitRequest(String groupId, Consumer<Leadership> request, Consumer<GroupError> onRefused) {
+        routeRequest(groupId, coordinator -> coordinator.serveRequest(request, onRefused), onRefused);
+    }
+
+    private void routeRequest(String groupId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRefused) {
+        PartitionId partitionId = OffsetsTopic.findPartitionId(shards.getImage(), groupId);
+        if (partitionId == null) {
+            refuseRequest(GroupError.NOT_COORDINATOR, onRefused);
+            return;
+        }
+        Shard shard = shards.getShard(partitionId);
+        shard.getLoop().execute(() -> {
+            GroupCoordinator coordinator =
+                    coordinatorsByShard.get(shard.getIndex()).findCoordinator(partitionId);
+            if (coordinator == null) {
+                onRefused.accept(GroupError.NOT_COORDINATOR);
+            } else {
+                request.accept(coordinator);
+            }
+        });
+    }
+
+    private void refuseRequest(GroupError error, Consumer<GroupError> onRefused) {
+        shards.getShards().getFirst().getLoop().execute(() -> onRefused.accept(error));
+    }
+}

@@ -1,0 +1,160 @@
+package io.runflat.groups;
+
+import io.netty.buffer.ByteBufUtil;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.PartitionId;
+import io.runflat.groups.log.LogEntry.Expiration;
+import io.runflat.groups.log.LogEntry.ExpiredOffset;
+import io.runflat.groups.log.LogEntry.OffsetCommit;
+import io.runflat.groups.log.LogEntry.OffsetDeletion;
+import io.runflat.groups.log.LogEntry.StoredOffset;
+import io.runflat.groups.log.LogReplayer;
+import io.runflat.groups.log.LogWriter;
+import io.runflat.groups.log.StoredGroup;
+import io.runflat.groups.membership.Group;
+import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupOffsets;
+import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Shard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Commits, deletes and expires the offsets of a coordinator's groups. Owned by the shard's event loop. Every method
+ * requires a replayer that is caught up.
+ */
+final class OffsetManager {
+    /** Keeps an expiration entry small. The next check continues with the rest. */
+    private static final int MAX_EXPIRED_OFFSETS_PER_GROUP = 50_000;
+
+    private final GroupConfig config;
+    private final Shard shard;
+    private final LogReplayer replayer;
+    private final LogWriter writer;
+    private final LiveGroups liveGroups;
+
+    OffsetManager(GroupConfig config, Shard shard, LogReplayer replayer, LogWriter writer, LiveGroups liveGroups) {
+        this.config = config;
+        this.shard = shard;
+        this.replayer = replayer;
+        this.writer = writer;
+        this.liveGroups = liveGroups;
+    }
+
+    void commitOffsets(CommitRequest request, Consumer<ItemErrors<PartitionId>> callback) {
+        GroupError admission = admitCommit(request);
+        if (admission != GroupError.NONE) {
+            callback.accept(ItemErrors.createUniform(admission));
+            return;
+        }
+        long nowMs = getWallClockMs();
+        Map<PartitionId, GroupError> refused = new HashMap<>();
+        List<StoredOffset> accepted = new ArrayList<>();
+        request.offsets().forEach((partitionId, offset) -> {
+            if (ByteBufUtil.utf8Bytes(offset.metadata()) > config.maxOffsetMetadataBytes()) {
+                refused.put(partitionId, GroupError.OFFSET_METADATA_TOO_LARGE);
+            } else {
+                accepted.add(new StoredOffset(partitionId, offset, nowMs, request.retentionMs()));
+            }
+        });
+        if (accepted.isEmpty()) {
+            callback.accept(new ItemErrors<>(GroupError.NONE, refused));
+        } else {
+            writer.writeChange(
+                    new OffsetCommit(request.groupId(), accepted),
+                    error -> callback.accept(new ItemErrors<>(error, refused)));
+        }
+    }
+
+    GroupOffsets getOffsets(String groupId) {
+        SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
+        StoredGroup stored = replayer.getStore().findGroup(groupId);
+        if (stored != null) {
+            stored.getOffsets().forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
+        }
+        return new GroupOffsets(GroupError.NONE, offsets);
+    }
+
+    void deleteOffsets(String groupId, List<PartitionId> partitions, Consumer<ItemErrors<PartitionId>> callback) {
+        Group group = liveGroups.findGroup(groupId);
+        if (!liveGroups.hasGroup(groupId)) {
+            callback.accept(ItemErrors.createUniform(GroupError.GROUP_ID_NOT_FOUND));
+            return;
+        }
+        if (group != null && !group.hasKnownSubscriptions()) {
+            callback.accept(ItemErrors.createUniform(GroupError.NON_EMPTY_GROUP));
+            return;
+        }
+        Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
+        Map<PartitionId, GroupError> refused = new HashMap<>();
+        List<PartitionId> accepted = new ArrayList<>();
+        for (PartitionId partitionId : partitions) {
+            TopicInfo topic = shard.getImage().topics().get(partitionId.topicId());
+            if (topic != null && subscribed.test(topic.name())) {
+                refused.put(partitionId, GroupError.GROUP_SUBSCRIBED_TO_TOPIC);
+            } else {
+                accepted.add(partitionId);
+            }
+        }
+        writer.writeChange(
+                new OffsetDeletion(groupId, accepted), error -> callback.accept(new ItemErrors<>(error, refused)));
+    }
+
+    /** Removes expired offsets, the offsets of deleted topics, and groups that have nothing left. */
+    void expireOffsets() {
+        for (StoredGroup stored : replayer.getStore().getGroups()) {
+            Group group = liveGroups.findGroup(stored.getId());
+            if (group != null && group.getState() != GroupState.STABLE) {
+                continue;
+            }
+            Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
+            long emptySinceMs = group == null ? stored.getMembership().timestampMs() : 0;
+            List<ExpiredOffset> expired = stored.getOffsets().stream()
+                    .filter(offset -> isExpired(offset, subscribed, emptySinceMs))
+                    .limit(MAX_EXPIRED_OFFSETS_PER_GROUP)
+                    .map(offset -> new ExpiredOffset(offset.partitionId(), offset.commitTimestampMs()))
+                    .toList();
+            if (!expired.isEmpty() || stored.isUnused()) {
+                CodeProbes.recordHit("groups.offsets_expired");
+                // After a failed write, the next check finds the same offsets.
+                writer.writeChange(new Expiration(stored.getId(), expired), _ -> {});
+            }
+        }
+    }
+
+    private boolean isExpired(StoredOffset offset, Predicate<String> subscribed, long emptySinceMs) {
+        TopicInfo topic = shard.getImage().topics().get(offset.partitionId().topicId());
+        if (topic == null) {
+            return true;
+        }
+        long retentionMs = offset.retentionMs() < 0 ? config.offsetsRetentionMs() : offset.retentionMs();
+        long unusedMs = getWallClockMs() - Math.max(offset.commitTimestampMs(), emptySinceMs);
+        return unusedMs >= retentionMs && !subscribed.test(topic.name());
+    }
+
+    private GroupError admitCommit(CommitRequest request) {
+        Group group = liveGroups.findGroup(request.groupId());
+        if (group != null) {
+            return group.admitCommit(request.member(), request.generation());
+        }
+        if (request.generation() < 0) {
+            return GroupError.NONE;
+        }
+        return liveGroups.hasGroup(request.groupId()) ? GroupError.UNKNOWN_MEMBER_ID : GroupError.ILLEGAL_GENERATION;
+    }
+
+    private long getWallClockMs() {
+        return shard.getLoop().getClock().getWallClockMs();
+    }
+}

@@ -1,0 +1,58 @@
+package io.runflat.groups;
+
+import io.runflat.common.PartitionId;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupListing;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One coordinator for each offsets topic replica of a shard. Owned by the shard's event loop. */
+final class ShardCoordinators {
+    private final SortedMap<PartitionId, GroupCoordinator> coordinators = new TreeMap<>();
+    private final GroupConfig config;
+    private final Shard shard;
+    private final RandomGenerator random;
+
+    ShardCoordinators(GroupConfig config, Shard shard, RandomGenerator random) {
+        this.config = config;
+        this.shard = shard;
+        this.random = random;
+    }
+
+    void start() {
+        shard.addReplicaListener(this::addReplica);
+    }
+
+    @Nullable
+    GroupCoordinator findCoordinator(PartitionId partitionId) {
+        return coordinators.get(partitionId);
+    }
+
+    /** Fails if a partition that this broker leads is still loading, since the listing would be incomplete. */
+    GroupListing listGroups() {
+        List<GroupListing.Entry> groups = new ArrayList<>();
+        List<GroupError> errors = new ArrayList<>();
+        for (GroupCoordinator coordinator : coordinators.values()) {
+            coordinator.serveRequest(leader -> groups.addAll(leader.groups().listGroups()), errors::add);
+        }
+        return errors.contains(GroupError.COORDINATOR_LOAD_IN_PROGRESS)
+                ? new GroupListing(GroupError.COORDINATOR_LOAD_IN_PROGRESS, List.of())
+                : new GroupListing(GroupError.NONE, groups);
+    }
+
+    private void addReplica(Partition partition) {
+        if (partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            GroupCoordinator coordinator = new GroupCoordinator(config, shard, partition, random);
+            coordinators.put(partition.getId(), coordinator);
+            coordinator.start(() -> coordinators.remove(partition.getId(), coordinator));
+        }
+    }
+}

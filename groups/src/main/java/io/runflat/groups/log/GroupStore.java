@@ -1,0 +1,70 @@
+package io.runflat.groups.log;
+
+import io.runflat.groups.log.LogEntry.Expiration;
+import io.runflat.groups.log.LogEntry.GroupChange;
+import io.runflat.groups.log.LogEntry.GroupDeletion;
+import io.runflat.groups.log.LogEntry.Membership;
+import io.runflat.groups.log.LogEntry.OffsetCommit;
+import io.runflat.groups.log.LogEntry.OffsetDeletion;
+import io.runflat.groups.log.LogEntry.StaticMemberBinding;
+import io.runflat.groups.log.LogEntry.StoredOffset;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of one offsets topic partition, as a pure function of a committed log prefix. */
+public final class GroupStore {
+    /** Keeps an exported change near 256 KiB at the default metadata limit. */
+    private static final int OFFSETS_PER_EXPORTED_CHANGE = 64;
+
+    private final SortedMap<String, StoredGroup> groups = new TreeMap<>();
+
+    GroupStore() {}
+
+    public @Nullable StoredGroup findGroup(String groupId) {
+        return groups.get(groupId);
+    }
+
+    public Collection<StoredGroup> getGroups() {
+        return Collections.unmodifiableCollection(groups.values());
+    }
+
+    void applyChange(GroupChange change) {
+        String groupId = change.groupId();
+        boolean createsGroup = change instanceof Membership || change instanceof OffsetCommit;
+        StoredGroup group = createsGroup ? groups.computeIfAbsent(groupId, StoredGroup::new) : groups.get(groupId);
+        if (group == null) {
+            return;
+        }
+        switch (change) {
+            case Membership membership -> group.setMembership(membership);
+            case StaticMemberBinding binding -> group.bindStaticMember(binding);
+            case OffsetCommit commit -> group.commitOffsets(commit);
+            case OffsetDeletion deletion -> group.deleteOffsets(deletion);
+            case Expiration expiration -> {
+                group.expireOffsets(expiration);
+                if (group.isUnused()) {
+                    groups.remove(groupId);
+                }
+            }
+            case GroupDeletion _ -> groups.remove(groupId);
+        }
+    }
+
+    /** Returns immutable changes that turn an empty store into this one. Equal stores export equal lists. */
+    List<GroupChange> exportChanges() {
+        List<GroupChange> changes = new ArrayList<>();
+        for (StoredGroup group : groups.values()) {
+            changes.add(group.getMembership());
+            group.getOffsets().stream()
+                    .gather(Gatherers.<StoredOffset>windowFixed(OFFSETS_PER_EXPORTED_CHANGE))
+                    .forEach(offsets -> changes.add(new OffsetCommit(group.getId(), offsets)));
+        }
+        return changes;
+    }
+}

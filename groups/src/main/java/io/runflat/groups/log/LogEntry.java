@@ -1,0 +1,69 @@
+package io.runflat.groups.log;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.codec.WireTag;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.MemberProfile;
+import java.util.List;
+
+/** The value of one record in the offsets topic. These types and those of their components are the stored format. */
+public sealed interface LogEntry {
+    /** Changes nothing. Its commit proves that the writer was still the leader after a read arrived. */
+    @WireTag(1)
+    record ReadBarrier() implements LogEntry {}
+
+    /**
+     * One part of the state that results from the entries below {@code snapshotOffset}. Other entries may lie between
+     * that offset and the chunks, and between two chunks.
+     */
+    @WireTag(2)
+    record SnapshotChunk(long snapshotOffset, int index, boolean last, List<GroupChange> changes) implements LogEntry {}
+
+    @WireTag(3)
+    record Change(GroupChange change) implements LogEntry {}
+
+    /** An entry that {@link GroupStore} applies. */
+    sealed interface GroupChange {
+        String groupId();
+    }
+
+    /** A completed generation: either stable, or without members since {@code timestampMs}. */
+    @WireTag(1)
+    record Membership(
+            String groupId,
+            int generation,
+            String protocolType,
+            String protocolName,
+            String leaderId,
+            List<StoredMember> members,
+            long timestampMs)
+            implements GroupChange {}
+
+    /** Gives the stored member with {@code instanceId}, if there is one, a new member ID. */
+    @WireTag(2)
+    record StaticMemberBinding(String groupId, String instanceId, String memberId) implements GroupChange {}
+
+    @WireTag(3)
+    record OffsetCommit(String groupId, List<StoredOffset> offsets) implements GroupChange {}
+
+    @WireTag(4)
+    record OffsetDeletion(String groupId, List<PartitionId> partitions) implements GroupChange {}
+
+    /**
+     * Deletes each offset unless it was committed again in the meantime, and then the group if it has neither offsets nor
+     * members.
+     */
+    @WireTag(5)
+    record Expiration(String groupId, List<ExpiredOffset> offsets) implements GroupChange {}
+
+    @WireTag(6)
+    record GroupDeletion(String groupId) implements GroupChange {}
+
+    record StoredMember(MemberIdentity identity, MemberProfile profile, byte[] assignment) {}
+
+    /** A negative {@code retentionMs} stands for the broker's setting. */
+    record StoredOffset(PartitionId partitionId, CommittedOffset value, long commitTimestampMs, long retentionMs) {}
+
+    record ExpiredOffset(PartitionId partitionId, long commitTimestampMs) {}
+}

@@ -1,0 +1,191 @@
+package io.runflat.groups.log;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.RecordBatches;
+import io.runflat.groups.log.LogEntry.Change;
+import io.runflat.groups.log.LogEntry.ReadBarrier;
+import io.runflat.groups.log.LogEntry.SnapshotChunk;
+import io.runflat.replication.Partition;
+import io.runflat.storage.ReadStatus;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the committed entries of one replica to a {@link GroupStore}, in the same way on the leader and on followers.
+ * Owned by the shard's event loop.
+ *
+ * <p>A trimmed log takes two passes. The first looks for a complete snapshot whose offset is in the log, and ignores all
+ * other entries. The second applies the changes from that offset on, and ignores the contents of snapshots.
+ */
+public final class LogReplayer {
+    private static final Logger LOG = LoggerFactory.getLogger(LogReplayer.class);
+    private static final int MAX_BYTES_PER_STEP = 256 * 1024;
+
+    public enum Progress {
+        /** The store reflects every entry below the high watermark. */
+        CAUGHT_UP,
+        /** Entries remain, and the next step can read them. */
+        MORE_AVAILABLE,
+        /** The partition's listeners run when the next step is useful. */
+        READ_PENDING,
+        /** The log is trimmed and has no complete snapshot below the high watermark. */
+        SNAPSHOT_MISSING,
+        /** The next entry is unreadable. It is never skipped, since that would serve outdated offsets. */
+        FAILED
+    }
+
+    private final Partition partition;
+    private GroupStore store = new GroupStore();
+    private long nextOffset;
+    private boolean searchingSnapshot;
+    private @Nullable PartialSnapshot partialSnapshot;
+    private long snapshotOffset;
+    private long snapshotBytes;
+    private long bytesSinceSnapshot;
+    private boolean snapshotLost;
+    private long reportedFailureOffset = -1;
+
+    public LogReplayer(Partition partition) {
+        this.partition = partition;
+    }
+
+    /** Complete only while {@link #replayStep} returns {@link Progress#CAUGHT_UP}. A later step may replace it. */
+    public GroupStore getStore() {
+        return store;
+    }
+
+    /** Applies a bounded number of bytes, so that a long replay does not delay the shard's other partitions. */
+    public Progress replayStep() {
+        if (nextOffset < partition.getLogStartOffset() || nextOffset > partition.getHighWatermark()) {
+            CodeProbes.recordHit("groups.replay_restarted");
+            restartReplay();
+        }
+        if (nextOffset < partition.getHighWatermark()) {
+            ReadStatus status = readEntries();
+            if (status != ReadStatus.OK) {
+                return status == ReadStatus.PENDING ? Progress.READ_PENDING : Progress.FAILED;
+            }
+        }
+        if (nextOffset < partition.getHighWatermark()) {
+            return Progress.MORE_AVAILABLE;
+        }
+        return searchingSnapshot ? Progress.SNAPSHOT_MISSING : Progress.CAUGHT_UP;
+    }
+
+    /** Discards the store and continues from the log start offset. */
+    public void restartReplay() {
+        store = new GroupStore();
+        nextOffset = partition.getLogStartOffset();
+        searchingSnapshot = nextOffset > 0;
+        partialSnapshot = null;
+        snapshotOffset = 0;
+        snapshotBytes = 0;
+        bytesSinceSnapshot = 0;
+        snapshotLost = false;
+    }
+
+    /** Applies the remaining log to an empty store. For a leader whose snapshot was lost in a forced election. */
+    public void restartWithoutSnapshot() {
+        restartReplay();
+        searchingSnapshot = false;
+        snapshotLost = true;
+    }
+
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    /** The offset of the last complete snapshot, below which no replica needs the log, or 0. */
+    long getSnapshotOffset() {
+        return snapshotOffset;
+    }
+
+    /** Requires twice the last snapshot's size in new entries, so snapshots are a bounded share of the writes. */
+    boolean isSnapshotDue(long minBytes) {
+        return snapshotLost || bytesSinceSnapshot >= Math.max(minBytes, 2 * snapshotBytes);
+    }
+
+    private ReadStatus readEntries() {
+        try {
+            return partition.read(nextOffset, MAX_BYTES_PER_STEP, true, this::applyBatches);
+        } catch (MalformedDataException exception) {
+            if (reportedFailureOffset != nextOffset) {
+                reportedFailureOffset = nextOffset;
+                LOG.error(
+                        "Cannot decode offset {} of offsets topic partition {}; this replica coordinates no groups",
+                        nextOffset,
+                        partition.getId().index(),
+                        exception);
+            }
+            return ReadStatus.FAILED;
+        }
+    }
+
+    private void applyBatches(ByteBuf source, int startIndex, int length) {
+        // Completing the first pass moves nextOffset back, which ends the loop.
+        int index = startIndex;
+        while (index < startIndex + length && RecordBatches.getBaseOffset(source, index) == nextOffset) {
+            int size = RecordBatches.getSize(source, index);
+            LogEntry entry = EntryBatches.decodeBatch(source, index);
+            nextOffset++;
+            bytesSinceSnapshot += size;
+            switch (entry) {
+                case Change change -> {
+                    if (!searchingSnapshot) {
+                        store.applyChange(change.change());
+                    }
+                }
+                case SnapshotChunk chunk -> applyChunk(chunk, size);
+                case ReadBarrier _ -> {}
+            }
+            index += size;
+        }
+    }
+
+    private void applyChunk(SnapshotChunk chunk, int size) {
+        PartialSnapshot snapshot = chunk.index() == 0 ? new PartialSnapshot(chunk.snapshotOffset()) : partialSnapshot;
+        partialSnapshot = null;
+        if (snapshot == null || snapshot.offset != chunk.snapshotOffset() || snapshot.chunkCount != chunk.index()) {
+            CodeProbes.recordHit("groups.snapshot_chunk_ignored");
+            return;
+        }
+        snapshot.chunkCount++;
+        snapshot.sizeBytes += size;
+        if (searchingSnapshot) {
+            chunk.changes().forEach(snapshot.store::applyChange);
+        }
+        if (!chunk.last()) {
+            partialSnapshot = snapshot;
+        } else if (snapshot.offset >= partition.getLogStartOffset()) {
+            completeSnapshot(snapshot);
+        }
+    }
+
+    private void completeSnapshot(PartialSnapshot snapshot) {
+        snapshotOffset = snapshot.offset;
+        snapshotBytes = snapshot.sizeBytes;
+        bytesSinceSnapshot = 0;
+        snapshotLost = false;
+        if (searchingSnapshot) {
+            CodeProbes.recordHit("groups.snapshot_loaded");
+            searchingSnapshot = false;
+            store = snapshot.store;
+            nextOffset = snapshot.offset;
+        }
+    }
+
+    /** The consecutive chunks read so far. {@code store} is filled only in the first pass. */
+    private static final class PartialSnapshot {
+        final long offset;
+        final GroupStore store = new GroupStore();
+        int chunkCount;
+        long sizeBytes;
+
+        PartialSnapshot(long offset) {
+            this.offset = offset;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.runflat.groups.log;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.EventLoop;
+import io.runflat.groups.log.LogEntry.Change;
+import io.runflat.groups.log.LogEntry.GroupChange;
+import io.runflat.groups.log.LogEntry.ReadBarrier;
+import io.runflat.groups.log.LogEntry.SnapshotChunk;
+import io.runflat.groups.model.GroupError;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import java.util.function.Consumer;
+
+/**
+ * Appends entries to an offsets topic partition. Owned by the shard's event loop.
+ *
+ * <p>A callback never runs inline, and receives {@link GroupError#NONE} once the entry is committed. The writer changes no
+ * state: an entry takes effect when {@link LogReplayer} reads it, whatever its callback was told.
+ */
+public final class LogWriter {
+    public static final int MAX_CHANGE_BYTES = 4 << 20;
+
+    private final Partition partition;
+    private final EventLoop loop;
+    private final int timeoutMs;
+
+    public LogWriter(Partition partition, EventLoop loop, int timeoutMs) {
+        this.partition = partition;
+        this.loop = loop;
+        this.timeoutMs = timeoutMs;
+    }
+
+    public void writeChange(GroupChange change, Consumer<GroupError> callback) {
+        writeEntry(new Change(change), MAX_CHANGE_BYTES, callback);
+    }
+
+    public void writeBarrier(Consumer<GroupError> callback) {
+        writeEntry(new ReadBarrier(), Integer.MAX_VALUE, callback);
+    }
+
+    void writeChunk(SnapshotChunk chunk, Consumer<GroupError> callback) {
+        writeEntry(chunk, Integer.MAX_VALUE, callback);
+    }
+
+    private void writeEntry(LogEntry entry, int maxBytes, Consumer<GroupError> callback) {
+        ByteBuf batch = EntryBatches.encodeBatch(entry, loop.getClock().getWallClockMs());
+        if (batch.readableBytes() > maxBytes) {
+            loop.execute(() -> callback.accept(GroupError.MESSAGE_TOO_LARGE));
+        } else {
+            partition.append(
+                    batch,
+                    0,
+                    batch.readableBytes(),
+                    timeoutMs,
+                    (error, _) -> loop.execute(() -> callback.accept(toGroupError(error))));
+        }
+        batch.release();
+    }
+
+    private static GroupError toGroupError(PartitionError error) {
+        return switch (error) {
+            case NONE -> GroupError.NONE;
+            case NOT_LEADER_OR_FOLLOWER, STORAGE_ERROR -> GroupError.NOT_COORDINATOR;
+            default -> GroupError.COORDINATOR_NOT_AVAILABLE;
+        };
+    }
+}

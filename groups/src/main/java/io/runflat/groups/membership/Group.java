@@ -1,0 +1,168 @@
+package io.runflat.groups.membership;
+
+import io.runflat.groups.log.LogEntry.Membership;
+import io.runflat.groups.model.GroupDescription;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.JoinRequest;
+import io.runflat.groups.model.JoinResult;
+import io.runflat.groups.model.MemberDescription;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.SyncRequest;
+import io.runflat.groups.model.SyncResult;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live membership of one group on its coordinator, which is ahead of the stored one during a rebalance. Owned by the
+ * shard's event loop. Callbacks must not call this class.
+ */
+public final class Group {
+    private static final String CONSUMER_PROTOCOL_TYPE = "consumer";
+
+    private final String id;
+    private final Rebalancer rebalancer;
+    private final Members members;
+    private final JoinProcessor joinProcessor;
+
+    public Group(Membership stored, GroupContext context) {
+        this.id = stored.groupId();
+        this.rebalancer =
+                new Rebalancer(stored, context, () -> context.onUnused().accept(this));
+        this.members = rebalancer.getMembers();
+        this.joinProcessor = new JoinProcessor(context, rebalancer);
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public GroupState getState() {
+        return rebalancer.getState();
+    }
+
+    public String getProtocolType() {
+        return rebalancer.getProtocolType();
+    }
+
+    public void processJoin(JoinRequest request, Consumer<JoinResult> callback) {
+        joinProcessor.processJoin(request, callback);
+    }
+
+    public void processSync(SyncRequest request, Consumer<SyncResult> callback) {
+        Member member = members.findByIdentity(request.member());
+        GroupError error = checkSync(request);
+        if (member == null || error != GroupError.NONE) {
+            callback.accept(SyncResult.createFailure(error));
+            return;
+        }
+        member.setSyncExpected(false);
+        member.awaitSync(callback);
+        if (getState() == GroupState.STABLE) {
+            member.completeSync(rebalancer.createSyncResult(member));
+        } else if (member.getId().equals(rebalancer.getLeaderId())) {
+            rebalancer.acceptAssignment(request.assignments());
+        }
+    }
+
+    public GroupError processHeartbeat(MemberIdentity identity, int generation) {
+        return renewSession(identity, generation, GroupState.PREPARING_REBALANCE);
+    }
+
+    /**
+     * Checks the sender of an offset commit, and counts the commit as its heartbeat. Members may commit while the others
+     * join, but not between the start of a generation and its assignment.
+     */
+    public GroupError admitCommit(MemberIdentity identity, int generation) {
+        if (generation < 0 && getState() == GroupState.EMPTY) {
+            return GroupError.NONE;
+        }
+        return renewSession(identity, generation, GroupState.COMPLETING_REBALANCE);
+    }
+
+    /** An identity without a member ID names a static member by its instance ID. */
+    public ItemErrors<MemberIdentity> processLeave(List<MemberIdentity> identities) {
+        Map<MemberIdentity, GroupError> refused = new HashMap<>();
+        Set<Member> leaving = new LinkedHashSet<>();
+        for (MemberIdentity identity : new LinkedHashSet<>(identities)) {
+            Member member = identity.memberId().isEmpty()
+                    ? members.findByInstanceId(identity.instanceId())
+                    : members.findByIdentity(identity);
+            if (member != null) {
+                leaving.add(member);
+            } else if (!rebalancer.getPendingIds().removeId(identity.memberId())) {
+                refused.put(identity, members.getIdentityError(identity));
+            }
+        }
+        rebalancer.removeMembers(List.copyOf(leaving), "left");
+        return new ItemErrors<>(GroupError.NONE, refused);
+    }
+
+    /** Returns whether the group has no members or only consumers, whose subscriptions the coordinator can read. */
+    public boolean hasKnownSubscriptions() {
+        return members.isEmpty() || getProtocolType().equals(CONSUMER_PROTOCOL_TYPE);
+    }
+
+    /** Matches the name of each topic that a member may be reading. */
+    public Predicate<String> getSubscriptionFilter() {
+        return hasKnownSubscriptions()
+                ? Subscriptions.parseTopicFilter(members.getAll(), rebalancer.getProtocolName())
+                : _ -> true;
+    }
+
+    public GroupDescription createDescription() {
+        boolean stable = getState() == GroupState.STABLE;
+        String protocolName = stable ? rebalancer.getProtocolName() : "";
+        List<MemberDescription> described = members.getAll().stream()
+                .map(member -> stable
+                        ? member.createDescription(member.getMetadata(protocolName), member.getAssignment())
+                        : member.createDescription(Member.NO_BYTES, Member.NO_BYTES))
+                .toList();
+        return new GroupDescription(GroupError.NONE, getState(), getProtocolType(), protocolName, described);
+    }
+
+    /** Cancels all timeouts and fails the unanswered requests with {@link GroupError#NOT_COORDINATOR}. */
+    public void close() {
+        rebalancer.close();
+    }
+
+    private GroupError renewSession(MemberIdentity identity, int generation, GroupState refusingState) {
+        Member member = members.findByIdentity(identity);
+        GroupError error = checkGeneration(identity, generation);
+        if (member == null || error != GroupError.NONE) {
+            return error;
+        }
+        member.renewSession();
+        return getState() == refusingState ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
+    }
+
+    private GroupError checkGeneration(MemberIdentity identity, int generation) {
+        if (members.findByIdentity(identity) == null) {
+            return members.getIdentityError(identity);
+        }
+        return generation == rebalancer.getGeneration() ? GroupError.NONE : GroupError.ILLEGAL_GENERATION;
+    }
+
+    private GroupError checkSync(SyncRequest request) {
+        GroupError error = checkGeneration(request.member(), request.generation());
+        if (error != GroupError.NONE) {
+            return error;
+        }
+        if (isMismatch(request.protocolType(), getProtocolType())
+                || isMismatch(request.protocolName(), rebalancer.getProtocolName())) {
+            return GroupError.INCONSISTENT_GROUP_PROTOCOL;
+        }
+        return getState() == GroupState.PREPARING_REBALANCE ? GroupError.REBALANCE_IN_PROGRESS : GroupError.NONE;
+    }
+
+    private static boolean isMismatch(@Nullable String requested, String actual) {
+        return requested != null && !requested.equals(actual);
+    }
+}

@@ -1,0 +1,15 @@
+package io.runflat.groups.membership;
+
+import io.runflat.common.EventLoop;
+import io.runflat.groups.log.LogWriter;
+import io.runflat.groups.model.GroupConfig;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the groups of one coordinator share.
+ *
+ * @param onUnused receives a group that holds no state beyond what is committed, and closes it
+ */
+public record GroupContext(
+        GroupConfig config, EventLoop loop, RandomGenerator random, LogWriter writer, Consumer<Group> onUnused) {}

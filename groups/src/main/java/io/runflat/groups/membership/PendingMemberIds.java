@@ -1,0 +1,49 @@
+package io.runflat.groups.membership;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Member IDs that were issued to clients which have not yet joined with them. */
+final class PendingMemberIds {
+    /** Beyond this, the oldest ID is revoked, and its client requests another. */
+    private static final int MAX_COUNT = 10_000;
+
+    private final SequencedMap<String, ScheduledTask> expirations = new LinkedHashMap<>();
+    private final EventLoop loop;
+    private final Runnable onExpired;
+
+    PendingMemberIds(EventLoop loop, Runnable onExpired) {
+        this.loop = loop;
+        this.onExpired = onExpired;
+    }
+
+    boolean isEmpty() {
+        return expirations.isEmpty();
+    }
+
+    void addId(String memberId, int timeoutMs) {
+        if (expirations.size() == MAX_COUNT) {
+            removeId(expirations.firstEntry().getKey());
+        }
+        expirations.put(memberId, loop.scheduleMs(timeoutMs, () -> {
+            expirations.remove(memberId);
+            onExpired.run();
+        }));
+    }
+
+    /** Returns whether {@code memberId} was pending. */
+    boolean removeId(String memberId) {
+        ScheduledTask expiration = expirations.remove(memberId);
+        if (expiration != null) {
+            expiration.cancel();
+        }
+        return expiration != null;
+    }
+
+    void removeAll() {
+        expirations.values().forEach(ScheduledTask::cancel);
+        expirations.clear();
+    }
+}

@@ -1,0 +1,10 @@
+package io.runflat.groups.model;
+
+import io.runflat.metadata.BrokerInfo;
+
+public sealed interface CoordinatorLookup {
+    record Found(BrokerInfo broker) implements CoordinatorLookup {}
+
+    /** The client may retry. */
+    record Unavailable(String reason) implements CoordinatorLookup {}
+}

@@ -1,0 +1,32 @@
+package io.runflat.groups.model;
+
+/**
+ * The broker's settings for consumer groups.
+ *
+ * @param offsetsTopicPartitionCount {@code offsets.topic.num.partitions}
+ * @param offsetsTopicReplicationFactor {@code offsets.topic.replication.factor}
+ * @param offsetsRetentionMs {@code offsets.retention.minutes}, in milliseconds
+ * @param retentionCheckIntervalMs {@code offsets.retention.check.interval.ms}
+ * @param commitTimeoutMs {@code offsets.commit.timeout.ms}: the timeout of each append to the offsets topic
+ * @param maxOffsetMetadataBytes {@code offset.metadata.max.bytes}
+ * @param initialRebalanceDelayMs {@code group.initial.rebalance.delay.ms}
+ * @param minSessionTimeoutMs {@code group.min.session.timeout.ms}
+ * @param maxSessionTimeoutMs {@code group.max.session.timeout.ms}
+ * @param maxGroupSize {@code group.max.size}
+ * @param snapshotMinBytes {@code offsets.snapshot.min.bytes}: the minimum growth of a partition between two snapshots
+ */
+public record GroupConfig(
+        int offsetsTopicPartitionCount,
+        int offsetsTopicReplicationFactor,
+        long offsetsRetentionMs,
+        long retentionCheckIntervalMs,
+        int commitTimeoutMs,
+        int maxOffsetMetadataBytes,
+        int initialRebalanceDelayMs,
+        int minSessionTimeoutMs,
+        int maxSessionTimeoutMs,
+        int maxGroupSize,
+        long snapshotMinBytes) {
+    public static final GroupConfig DEFAULTS = new GroupConfig(
+            50, 3, 7 * 24 * 3_600_000L, 600_000, 5_000, 4_096, 250, 6_000, 1_800_000, Integer.MAX_VALUE, 4 << 20);
+}

@@ -1,0 +1,21 @@
+package io.runflat.groups.model;
+
+import java.util.List;
+
+/**
+ * @param members empty except for the leader
+ * @param skipAssignment whether the leader must keep the current assignment instead of computing one
+ */
+public record JoinResult(
+        GroupError error,
+        String memberId,
+        int generation,
+        String protocolType,
+        String protocolName,
+        String leaderId,
+        List<MemberDescription> members,
+        boolean skipAssignment) {
+    public static JoinResult createFailure(GroupError error, String memberId) {
+        return new JoinResult(error, memberId, -1, "", "", "", List.of(), false);
+    }
+}

@@ -1,0 +1,109 @@
+package io.runflat.kafka.group;
+
+import io.runflat.common.Endpoint;
+import io.runflat.groups.GroupCoordinators;
+import io.runflat.groups.model.CoordinatorLookup;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.BrokerInfo;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+final class FindCoordinatorApi implements ApiFamily {
+    private static final int FIRST_BATCHED_VERSION = 4;
+    private static final byte GROUP_KEY_TYPE = 0;
+    private static final byte TRANSACTION_KEY_TYPE = 1;
+    private static final byte SHARE_KEY_TYPE = 2;
+
+    private final GroupCoordinators coordinators;
+
+    FindCoordinatorApi(GroupCoordinators coordinators) {
+        this.coordinators = coordinators;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.FIND_COORDINATOR, 0, 6, FindCoordinatorRequestData.class, this::findCoordinators);
+    }
+
+    private void findCoordinators(FindCoordinatorRequestData request, RequestContext context) {
+        List<String> keys =
+                context.getVersion() < FIRST_BATCHED_VERSION ? List.of(request.key()) : request.coordinatorKeys();
+        if (request.keyType() != GROUP_KEY_TYPE) {
+            sendResponse(
+                    keys.stream()
+                            .map(key -> refuseKeyType(request.keyType()).setKey(key))
+                            .toList(),
+                    context);
+            return;
+        }
+        coordinators.findCoordinators(
+                keys,
+                lookups -> sendResponse(
+                        IntStream.range(0, keys.size())
+                                .mapToObj(index -> convertLookup(lookups.get(index), context.getListenerName())
+                                        .setKey(keys.get(index)))
+                                .toList(),
+                        context));
+    }
+
+    private static Coordinator refuseKeyType(byte keyType) {
+        return switch (keyType) {
+            // Unlike INVALID_REQUEST, this code makes both the Java client and librdkafka stop retrying.
+            case TRANSACTION_KEY_TYPE ->
+                createFailure(
+                        Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+                        "Runflat does not support transactions; remove transactional.id from the producer's settings");
+            case SHARE_KEY_TYPE -> createFailure(Errors.INVALID_REQUEST, "Runflat does not support share groups");
+            default -> createFailure(Errors.INVALID_REQUEST, "Coordinator key type " + keyType + " is unknown");
+        };
+    }
+
+    private static Coordinator convertLookup(CoordinatorLookup lookup, String listenerName) {
+        return switch (lookup) {
+            case CoordinatorLookup.Unavailable(String reason) ->
+                createFailure(Errors.COORDINATOR_NOT_AVAILABLE, reason);
+            case CoordinatorLookup.Found(BrokerInfo broker) -> {
+                Endpoint endpoint = broker.listeners().get(listenerName);
+                yield endpoint == null
+                        ? createFailure(
+                                Errors.COORDINATOR_NOT_AVAILABLE,
+                                "Broker " + broker.id() + " has no listener " + listenerName)
+                        : new Coordinator()
+                                .setNodeId(broker.id())
+                                .setHost(endpoint.host())
+                                .setPort(endpoint.port())
+                                .setErrorMessage(null);
+            }
+        };
+    }
+
+    private static Coordinator createFailure(Errors error, String message) {
+        return new Coordinator()
+                .setErrorCode(error.code())
+                .setErrorMessage(message)
+                .setNodeId(-1)
+                .setPort(-1);
+    }
+
+    private static void sendResponse(List<Coordinator> results, RequestContext context) {
+        FindCoordinatorResponseData response = new FindCoordinatorResponseData();
+        if (context.getVersion() < FIRST_BATCHED_VERSION) {
+            Coordinator result = results.getFirst();
+            response.setErrorCode(result.errorCode())
+                    .setErrorMessage(result.errorMessage())
+                    .setNodeId(result.nodeId())
+                    .setHost(result.host())
+                    .setPort(result.port());
+        } else {
+            response.setCoordinators(results);
+        }
+        context.sendResponse(response);
+    }
+}

@@ -1,0 +1,29 @@
+package io.runflat.kafka.group;
+
+import io.runflat.groups.GroupCoordinators;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.replication.Shards;
+import java.util.List;
+
+/**
+ * The APIs of the classic group protocol. ConsumerGroupHeartbeat is not advertised, so a client with {@code
+ * group.protocol=consumer} fails with an unsupported version error.
+ */
+public final class GroupApis implements ApiFamily {
+    private final List<ApiFamily> families;
+
+    public GroupApis(GroupCoordinators coordinators, Shards shards) {
+        this.families = List.of(
+                new FindCoordinatorApi(coordinators),
+                new MembershipApis(coordinators),
+                new OffsetWriteApis(coordinators, shards),
+                new OffsetFetchApi(coordinators, shards),
+                new GroupAdminApis(coordinators));
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        families.forEach(family -> family.registerHandlers(registry));
+    }
+}

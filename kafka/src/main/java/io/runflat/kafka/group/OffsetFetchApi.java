@@ -1,0 +1,132 @@
+package io.runflat.kafka.group;
+
+import static io.runflat.kafka.group.GroupErrors.toErrorCode;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.groups.GroupCoordinators;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupOffsets;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Shards;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+
+/** OffsetFetch. Without transactions every offset is stable, so {@code RequireStable} changes nothing. */
+final class OffsetFetchApi implements ApiFamily {
+    private static final CommittedOffset NO_OFFSET = new CommittedOffset(-1, -1, "");
+
+    private final GroupCoordinators coordinators;
+    private final Shards shards;
+
+    OffsetFetchApi(GroupCoordinators coordinators, Shards shards) {
+        this.coordinators = coordinators;
+        this.shards = shards;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.OFFSET_FETCH, 1, 10, OffsetFetchRequestData.class, this::fetchOffsets);
+    }
+
+    private void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
+        short version = context.getVersion();
+        ParallelCalls.collectResults(
+                version >= OffsetFetchRequest.BATCH_MIN_VERSION ? request.groups() : List.of(convertToGroup(request)),
+                (OffsetFetchRequestGroup group, Consumer<OffsetFetchResponseGroup> callback) ->
+                        coordinators.fetchOffsets(
+                                group.groupId(),
+                                result -> callback.accept(createGroupResponse(group, version, result))),
+                groups -> context.sendResponse(
+                        new OffsetFetchResponse.Builder(groups).build(version).data()));
+    }
+
+    private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {
+        return new OffsetFetchRequestGroup()
+                .setGroupId(request.groupId())
+                .setTopics(
+                        request.topics() == null
+                                ? null
+                                : request.topics().stream()
+                                        .map(topic -> new OffsetFetchRequestTopics()
+                                                .setName(topic.name())
+                                                .setPartitionIndexes(topic.partitionIndexes()))
+                                        .toList());
+    }
+
+    private OffsetFetchResponseGroup createGroupResponse(
+            OffsetFetchRequestGroup group, short version, GroupOffsets result) {
+        // Read after the offsets, so that the image has every topic that they refer to, unless it was deleted.
+        ClusterImage image = shards.getImage();
+        // Older Java clients treat COORDINATOR_NOT_AVAILABLE as fatal in this API.
+        short errorCode = toErrorCode(
+                result.error() == GroupError.COORDINATOR_NOT_AVAILABLE ? GroupError.NOT_COORDINATOR : result.error());
+        OffsetFetchResponseGroup response =
+                new OffsetFetchResponseGroup().setGroupId(group.groupId()).setErrorCode(errorCode);
+        if (group.topics() == null) {
+            return response.setTopics(listAllOffsets(image, result.offsets()));
+        }
+        // Version 1 has no error code for the group, and repeats it for each partition.
+        if (result.error() == GroupError.NONE
+                || version < OffsetFetchRequest.TOP_LEVEL_ERROR_AND_NULL_TOPICS_MIN_VERSION) {
+            for (OffsetFetchRequestTopics topic : group.topics()) {
+                TopicReference reference = TopicReference.resolveTopic(image, version, topic.name(), topic.topicId());
+                short partitionErrorCode = reference.isUnknownId() ? Errors.UNKNOWN_TOPIC_ID.code() : errorCode;
+                OffsetFetchResponseTopics topicResponse =
+                        new OffsetFetchResponseTopics().setName(topic.name()).setTopicId(topic.topicId());
+                for (int index : topic.partitionIndexes()) {
+                    PartitionId partitionId = reference.findPartitionId(index);
+                    CommittedOffset offset =
+                            partitionId == null ? NO_OFFSET : result.offsets().getOrDefault(partitionId, NO_OFFSET);
+                    topicResponse.partitions().add(convertOffset(index, offset).setErrorCode(partitionErrorCode));
+                }
+                response.topics().add(topicResponse);
+            }
+        }
+        return response;
+    }
+
+    private static List<OffsetFetchResponseTopics> listAllOffsets(
+            ClusterImage image, Map<PartitionId, CommittedOffset> offsets) {
+        Map<TopicId, OffsetFetchResponseTopics> topics = new LinkedHashMap<>();
+        offsets.forEach((partitionId, offset) -> {
+            TopicInfo topic = image.topics().get(partitionId.topicId());
+            if (topic != null) {
+                topics.computeIfAbsent(
+                                topic.id(),
+                                id -> new OffsetFetchResponseTopics()
+                                        .setName(topic.name())
+                                        .setTopicId(new Uuid(id.high(), id.low())))
+                        .partitions()
+                        .add(convertOffset(partitionId.index(), offset));
+            }
+        });
+        return List.copyOf(topics.values());
+    }
+
+    private static OffsetFetchResponsePartitions convertOffset(int partitionIndex, CommittedOffset offset) {
+        return new OffsetFetchResponsePartitions()
+                .setPartitionIndex(partitionIndex)
+                .setCommittedOffset(offset.offset())
+                .setCommittedLeaderEpoch(offset.leaderEpoch())
+                .setMetadata(offset.metadata());
+    }
+}

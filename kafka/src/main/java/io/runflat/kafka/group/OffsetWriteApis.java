@@ -1,0 +1,140 @@
+package io.runflat.kafka.group;
+
+import static io.runflat.kafka.group.GroupErrors.toErrorCode;
+
+import io.runflat.common.PartitionId;
+import io.runflat.groups.GroupCoordinators;
+import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** OffsetCommit and OffsetDelete. A request and its response resolve topics in the same image. */
+final class OffsetWriteApis implements ApiFamily {
+    private final GroupCoordinators coordinators;
+    private final Shards shards;
+
+    OffsetWriteApis(GroupCoordinators coordinators, Shards shards) {
+        this.coordinators = coordinators;
+        this.shards = shards;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.OFFSET_COMMIT, 2, 10, OffsetCommitRequestData.class, this::commitOffsets);
+        registry.register(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData.class, this::deleteOffsets);
+    }
+
+    private void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
+        ClusterImage image = shards.getImage();
+        short version = context.getVersion();
+        SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
+        for (var topic : request.topics()) {
+            TopicReference reference = TopicReference.resolveTopic(image, version, topic.name(), topic.topicId());
+            for (var partition : topic.partitions()) {
+                PartitionId partitionId = reference.findPartitionId(partition.partitionIndex());
+                if (partitionId != null) {
+                    String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
+                    offsets.put(
+                            partitionId,
+                            new CommittedOffset(
+                                    partition.committedOffset(), partition.committedLeaderEpoch(), metadata));
+                }
+            }
+        }
+        CommitRequest commit = new CommitRequest(
+                request.groupId(),
+                new MemberIdentity(request.memberId(), request.groupInstanceId()),
+                request.generationIdOrMemberEpoch(),
+                request.retentionTimeMs(),
+                offsets);
+        coordinators.commitOffsets(
+                commit, errors -> context.sendResponse(createCommitResponse(request, version, image, errors)));
+    }
+
+    private static OffsetCommitResponseData createCommitResponse(
+            OffsetCommitRequestData request, short version, ClusterImage image, ItemErrors<PartitionId> errors) {
+        OffsetCommitResponseData response = new OffsetCommitResponseData();
+        for (var topic : request.topics()) {
+            TopicReference reference = TopicReference.resolveTopic(image, version, topic.name(), topic.topicId());
+            response.topics()
+                    .add(new OffsetCommitResponseTopic()
+                            .setName(topic.name())
+                            .setTopicId(topic.topicId())
+                            .setPartitions(topic.partitions().stream()
+                                    .map(partition -> new OffsetCommitResponsePartition()
+                                            .setPartitionIndex(partition.partitionIndex())
+                                            .setErrorCode(getErrorCode(reference, partition.partitionIndex(), errors)))
+                                    .toList()));
+        }
+        return response;
+    }
+
+    private void deleteOffsets(OffsetDeleteRequestData request, RequestContext context) {
+        ClusterImage image = shards.getImage();
+        List<PartitionId> partitionIds = new ArrayList<>();
+        for (var topic : request.topics()) {
+            TopicReference reference = TopicReference.resolveName(image, topic.name());
+            for (var partition : topic.partitions()) {
+                PartitionId partitionId = reference.findPartitionId(partition.partitionIndex());
+                if (partitionId != null) {
+                    partitionIds.add(partitionId);
+                }
+            }
+        }
+        coordinators.deleteOffsets(
+                request.groupId(),
+                partitionIds,
+                errors -> context.sendResponse(createDeleteResponse(request, image, errors)));
+    }
+
+    private static OffsetDeleteResponseData createDeleteResponse(
+            OffsetDeleteRequestData request, ClusterImage image, ItemErrors<PartitionId> errors) {
+        OffsetDeleteResponseData response = new OffsetDeleteResponseData().setErrorCode(toErrorCode(errors.error()));
+        if (errors.error() != GroupError.NONE) {
+            return response;
+        }
+        for (var topic : request.topics()) {
+            TopicReference reference = TopicReference.resolveName(image, topic.name());
+            OffsetDeleteResponseTopic result = new OffsetDeleteResponseTopic().setName(topic.name());
+            for (var partition : topic.partitions()) {
+                result.partitions()
+                        .add(new OffsetDeleteResponsePartition()
+                                .setPartitionIndex(partition.partitionIndex())
+                                .setErrorCode(getErrorCode(reference, partition.partitionIndex(), errors)));
+            }
+            response.topics().add(result);
+        }
+        return response;
+    }
+
+    private static short getErrorCode(TopicReference reference, int partitionIndex, ItemErrors<PartitionId> errors) {
+        PartitionId partitionId = reference.findPartitionId(partitionIndex);
+        if (partitionId == null) {
+            return reference.getErrorCode();
+        }
+        GroupError error = errors.getError(partitionId);
+        return error == GroupError.MESSAGE_TOO_LARGE ? Errors.INVALID_COMMIT_OFFSET_SIZE.code() : toErrorCode(error);
+    }
+}
