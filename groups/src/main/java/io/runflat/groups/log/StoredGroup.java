@@ -14,12 +14,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The committed state of one group. Only log replay changes it. */
 public final class StoredGroup {
-    private final SortedMap<PartitionId, StoredOffset> offsets = new TreeMap<>();
+    private final NavigableMap<PartitionId, StoredOffset> offsets = new TreeMap<>();
     private Membership membership;
 
     StoredGroup(String groupId) {
