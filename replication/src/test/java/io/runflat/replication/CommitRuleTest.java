@@ -1,0 +1,152 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.replication.TestBroker.AppendResult;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CommitRuleTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker leader = cluster.getBroker(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void commitsWithoutIsrChangeWhileOneDiskIsStalled(int brokerId) {
+        cluster.getBroker(brokerId).setDiskStalled(true);
+        for (int value = 0; value < 20; value++) {
+            AppendResult result = leader.append(value);
+            cluster.scheduler.runForMs(50);
+            assertThat(result.error).isEqualTo(PartitionError.NONE);
+        }
+        assertThat(cluster.getBroker(brokerId).getLog().getDurableOffset()).isZero();
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void hidesRecordThatIsDurableOnOnlyOneDisk() {
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.getBroker(3).setDiskStalled(true);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(result.isDone()).isFalse();
+        assertThat(leader.readCommitted()).isEmpty();
+
+        cluster.getBroker(3).setDiskStalled(false);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NONE);
+        assertThat(leader.readCommitted()).containsExactly(7L);
+    }
+
+    @Test
+    void waitsForEveryIsrMemberAndRecomputesAfterShrink() {
+        cluster.isolate(3);
+        AppendResult result = leader.append(7);
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
+        cluster.scheduler.runForMs(200);
+        assertThat(result.isDone()).isFalse();
+
+        cluster.commitIsr(1, 2);
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void freezesHighWatermarkWhileIsrIsBelowMinimum() {
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.getBroker(3).setDiskStalled(true);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(20);
+        cluster.commitIsr(1);
+        cluster.getBroker(2).setDiskStalled(false);
+        cluster.scheduler.runForMs(500);
+
+        assertThat(result.error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+        assertThat(leader.getPartition().getHighWatermark()).isZero();
+        assertThat(cluster.waitForResult(leader.append(8)).error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS);
+    }
+
+    @Test
+    void refusesWritesWithinTwoSecondsWhenBothFollowersAreSilent() {
+        cluster.isolate(1);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(2_000);
+        assertThat(result.error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+        assertThat(cluster.waitForResult(leader.append(8)).error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS);
+        assertThat(cluster.proposals).isEmpty();
+
+        cluster.network.unblockAllLinks();
+        cluster.waitForCatchUp(2);
+        cluster.scheduler.runForMs(100);
+        cluster.commitValues(9);
+    }
+
+    @Test
+    void commitsNothingFromEarlierEpochBeforeItsOwnMarkerIsDurable() {
+        leader.setDiskStalled(true);
+        cluster.getBroker(3).setDiskStalled(true);
+        leader.append(7);
+        cluster.waitUntil(() -> cluster.getBroker(2).getLog().getDurableOffset() == 1);
+        leader.crash();
+        cluster.getBroker(3).setDiskStalled(false);
+        cluster.waitUntil(() -> cluster.getBroker(3).getLog().getDurableOffset() == 1);
+        cluster.getBroker(3).setDiskStalled(true);
+
+        cluster.elect(2, List.of(2, 3));
+        cluster.scheduler.runForMs(500);
+        Partition partition = cluster.getBroker(2).getPartition();
+        assertThat(partition.isMarkerCommitted()).isFalse();
+        assertThat(partition.getHighWatermark()).isZero();
+
+        cluster.getBroker(3).setDiskStalled(false);
+        cluster.waitUntil(partition::isMarkerCommitted);
+        assertThat(partition.getHighWatermark()).isEqualTo(1);
+    }
+
+    @Test
+    void deposedLeaderCannotCommitAfterFollowersApplyTheElection() {
+        cluster.elect(2, List.of(1, 2, 3), 2, 3);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(200);
+        assertThat(result.isDone()).isFalse();
+
+        cluster.publish();
+        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.commitValues(8);
+        cluster.waitForCatchUp(1);
+        assertThat(leader.readCommitted()).containsExactly(8L);
+    }
+
+    @Test
+    void needsDurableCopiesAmongTargetsOnceReassignmentCanComplete() {
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.targetReplicas = List.of(1, 3, 4);
+        cluster.publish();
+        cluster.waitUntil(() -> !cluster.proposals.isEmpty());
+        cluster.commitIsr(1, 2, 3, 4);
+        cluster.waitUntil(() -> cluster.proposals.getLast().action() == Action.COMPLETE_REASSIGNMENT);
+
+        cluster.getBroker(3).setDiskStalled(true);
+        cluster.getBroker(4).setDiskStalled(true);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(500);
+        assertThat(result.isDone()).isFalse();
+
+        cluster.getBroker(4).setDiskStalled(false);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void confirmsRaisedMinimumOnlyWhenCommittedDataHasThatManyCopies() {
+        cluster.getBroker(3).setDiskStalled(true);
+        cluster.commitValues(7);
+        cluster.minInsyncReplicas = 3;
+        cluster.publish();
+        cluster.scheduler.runForMs(500);
+        assertThat(cluster.proposals).isEmpty();
+
+        cluster.getBroker(3).setDiskStalled(false);
+        assertThat(cluster.waitForProposal().action()).isEqualTo(Action.CONFIRM_MIN_INSYNC_REPLICAS);
+    }
+}

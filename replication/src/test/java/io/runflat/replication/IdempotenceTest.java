@@ -1,0 +1,93 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.replication.TestBroker.AppendResult;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IdempotenceTest {
+    private static final long PRODUCER_ID = 42;
+
+    private final TestCluster cluster = new TestCluster();
+
+    private AppendResult send(int producerEpoch, int sequence) {
+        return cluster.getBroker(cluster.leader).append(sequence, PRODUCER_ID, producerEpoch, sequence);
+    }
+
+    private AppendResult sendAndWait(int producerEpoch, int sequence) {
+        return cluster.waitForResult(send(producerEpoch, sequence));
+    }
+
+    @Test
+    void duplicateWaitsUntilOriginalIsCommitted() {
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.getBroker(3).setDiskStalled(true);
+        send(0, 0);
+        AppendResult duplicate = send(0, 0);
+        cluster.scheduler.runForMs(500);
+        assertThat(duplicate.isDone()).isFalse();
+
+        cluster.getBroker(2).setDiskStalled(false);
+        assertThat(cluster.waitForResult(duplicate).baseOffset).isZero();
+        assertThat(cluster.getBroker(1).readCommitted()).containsExactly(0L);
+    }
+
+    @Test
+    void newLeaderRecognizesLastFiveBatches() {
+        for (int sequence = 0; sequence < 7; sequence++) {
+            sendAndWait(0, sequence);
+        }
+        cluster.elect(2, List.of(1, 2, 3));
+        for (int sequence = 2; sequence < 8; sequence++) {
+            assertThat(sendAndWait(0, sequence).baseOffset).isEqualTo(sequence);
+        }
+        assertThat(cluster.getBroker(2).readCommitted()).hasSize(8);
+    }
+
+    @Test
+    void secondBatchOfNewProducerIsRetriableUntilFirstArrives() {
+        assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendAndWait(0, 0).baseOffset).isZero();
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void unknownProducerIsToldSoWhenItRetriesItsOldestBatch() {
+        assertThat(sendAndWait(0, 50).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendAndWait(0, 51).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendAndWait(0, 50).error).isEqualTo(PartitionError.UNKNOWN_PRODUCER_ID);
+        assertThat(sendAndWait(1, 0).baseOffset).isZero();
+    }
+
+    @Test
+    void producerHistoryRollsBackWithTruncation() {
+        sendAndWait(0, 0);
+        cluster.isolate(1);
+        send(0, 1);
+        cluster.scheduler.runForMs(20);
+        cluster.elect(2, List.of(1, 2, 3));
+        cluster.network.unblockAllLinks();
+        cluster.commitValues(100);
+        cluster.elect(1, List.of(1, 2, 3));
+
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(2);
+    }
+
+    @Test
+    void newProducerEpochStartsAtZeroAndFencesTheOldOne() {
+        sendAndWait(0, 0);
+        assertThat(sendAndWait(1, 1).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(sendAndWait(1, 0).baseOffset).isEqualTo(1);
+        assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
+    }
+
+    @Test
+    void refusalChangesNoStateAndReportsNoOffset() {
+        sendAndWait(0, 0);
+        AppendResult gap = sendAndWait(0, 2);
+        assertThat(gap.error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(gap.baseOffset).isEqualTo(-1);
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+    }
+}

@@ -1,0 +1,155 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.replication.TestBroker.AppendResult;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class IsrProposalTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker leader = cluster.getBroker(1);
+    private final TestBroker follower = cluster.getBroker(3);
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "TIMED_OUT", "NOT_CONTROLLER", "STALE_PARTITION_EPOCH", "INELIGIBLE_REPLICA"})
+    void waitsForProposedMemberUntilPartitionEpochChanges(ControllerError response) {
+        cluster.proposalResult = response;
+        cluster.commitIsr(1, 2);
+        cluster.waitUntil(() -> !cluster.proposals.isEmpty());
+        assertThat(cluster.proposals.getFirst().isr()).containsExactly(1, 2, 3);
+
+        cluster.isolate(3);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(5_000);
+        assertThat(result.isDone()).isFalse();
+
+        cluster.commitIsr(1, 2);
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void replacesRefusedProposalWithOneThatOnlyRaisesTheEpoch() {
+        cluster.proposalResult = ControllerError.INELIGIBLE_REPLICA;
+        cluster.commitIsr(1, 2);
+        cluster.waitUntil(() -> cluster.proposals.size() == 2);
+        assertThat(cluster.proposals.getLast().isr()).containsExactly(1, 2);
+        assertThat(cluster.proposals.getLast().admissions()).isEmpty();
+    }
+
+    @Test
+    void admitsWipedFollowerOnlyWhenCommittedDataIsDurableOnIt() {
+        cluster.commitValues(1, 2, 3);
+        follower.crash();
+        follower.fileSystem.wipeDisk();
+        follower.start();
+        follower.setDiskStalled(true);
+        cluster.proposals.clear();
+        cluster.commitIsr(1, 2);
+        cluster.waitUntil(() -> follower.getLog().getEndOffset() == 3);
+        cluster.scheduler.runForMs(1_500);
+        assertThat(cluster.proposals).isEmpty();
+
+        follower.setDiskStalled(false);
+        assertThat(cluster.waitForProposal().admissions()).containsExactly(new Admission(3, 2, follower.directory.getId()));
+    }
+
+    @Test
+    void admitsNoFollowerBeforeTheMarkerIsDurableOnIt() {
+        follower.setDiskStalled(true);
+        cluster.elect(2, List.of(1, 2));
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.proposals).isEmpty();
+
+        follower.setDiskStalled(false);
+        assertThat(cluster.waitForProposal().isr()).containsExactlyInAnyOrder(1, 2, 3);
+    }
+
+    @Test
+    void admitsNoFollowerThatFellBehindTheHighWatermarkAgain() {
+        follower.fenced = true;
+        cluster.commitIsr(1, 2);
+        cluster.network.blockLink(leader.endpoint, follower.endpoint);
+        cluster.commitValues(7);
+        follower.fenced = false;
+        cluster.publish();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void admitsNoFollowerOnReportFromEarlierPartitionEpoch() {
+        follower.fenced = true;
+        cluster.commitIsr(1, 2);
+        follower.fenced = false;
+        cluster.publish(1);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void fencedFollowerNeitherJoinsNorDelaysCommits() {
+        follower.fenced = true;
+        cluster.commitIsr(1, 2);
+        cluster.scheduler.runForMs(1_000);
+        cluster.isolate(3);
+        cluster.commitValues(7);
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void proposesRemovalAtOnceWhenConnectionIsReset() {
+        follower.crash();
+        long crashTimeMs = cluster.scheduler.getNowMs();
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
+        assertThat(cluster.scheduler.getNowMs() - crashTimeMs).isLessThan(50);
+    }
+
+    @Test
+    void doesNotCountItsOwnPauseAsFollowerLag() {
+        leader.append(7);
+        cluster.waitUntil(() -> leader.getLog().getEndOffset() == 1);
+        leader.process.pause();
+        cluster.scheduler.runForMs(3_000);
+        leader.process.resume();
+        cluster.commitValues(8);
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void drainsBeforeHandoverAndRefusesHeldAppendsAfterIt() {
+        cluster.getBroker(2).setDiskStalled(true);
+        follower.setDiskStalled(true);
+        AppendResult appended = leader.append(7);
+        cluster.handoverTarget = 2;
+        cluster.publish();
+        AppendResult held = leader.append(8);
+        AppendResult early = cluster.getBroker(2).append(9);
+        cluster.scheduler.runForMs(100);
+        assertThat(cluster.proposals).isEmpty();
+
+        follower.setDiskStalled(false);
+        Proposal proposal = cluster.waitForProposal();
+        assertThat(proposal.action()).isEqualTo(Action.COMPLETE_HANDOVER);
+        assertThat(appended.error).isEqualTo(PartitionError.NONE);
+        assertThat(held.isDone()).isFalse();
+
+        cluster.elect(2, List.of(1, 2, 3));
+        assertThat(held.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(early).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void resumesAppendsWhenHandoverDoesNotComplete() {
+        cluster.handoverTarget = 2;
+        cluster.publish();
+        cluster.commitValues(7);
+        assertThat(leader.readCommitted()).containsExactly(7L);
+    }
+}

@@ -1,0 +1,195 @@
+package io.runflat.replication;
+import io.runflat.common.CodeProbes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.LogPosition;
+import io.runflat.metadata.PartitionInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LogReconciliationTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker first = cluster.getBroker(1);
+    private final TestBroker second = cluster.getBroker(2);
+    private final TestBroker third = cluster.getBroker(3);
+
+    @Test
+    void restartedFollowerKeepsRecordsAboveItsStaleHighWatermark() {
+        third.setDiskStalled(true);
+        cluster.commitValues(7);
+        first.crash();
+        second.crash();
+        second.start();
+        cluster.elect(PartitionInfo.NO_BROKER, List.of());
+        cluster.waitUntil(() -> cluster.positionReports.stream().anyMatch(report -> report.brokerId() == 2));
+
+        assertThat(cluster.positionReports)
+                .filteredOn(report -> report.brokerId() == 2)
+                .flatExtracting(report -> report.answers())
+                .allMatch(answer -> answer.leaderEpoch() == 1 && answer.position().equals(new LogPosition(0, 1)));
+    }
+
+    @Test
+    void truncatesEpochThatTheLeaderNeverSaw() {
+        cluster.commitValues(1);
+        cluster.isolate(1);
+        cluster.isolate(2);
+        first.append(100);
+        first.append(101);
+        cluster.elect(2, List.of(1, 2, 3));
+        second.append(200);
+        cluster.scheduler.runForMs(20);
+        cluster.elect(1, List.of(1, 2, 3));
+        cluster.network.unblockAllLinks();
+
+        cluster.commitValues(2);
+        cluster.waitForCatchUp(2);
+        assertThat(second.readCommitted()).containsExactly(1L, 100L, 101L, 2L);
+    }
+
+    @Test
+    void convergesAfterElectionsWithoutWrites() {
+        cluster.commitValues(1);
+        cluster.isolate(1);
+        cluster.isolate(2);
+        for (int election = 0; election < 6; election++) {
+            cluster.elect(2 - election % 2, List.of(1, 2, 3));
+        }
+        cluster.network.unblockAllLinks();
+
+        cluster.commitValues(2);
+        cluster.waitForCatchUp(2);
+        assertThat(second.readCommitted()).containsExactly(1L, 2L);
+        assertThat(second.getLog().getEpochHistory().findNextMarker(0)).isEqualTo(new LogPosition(2, 1));
+    }
+
+    @Test
+    void divergedFollowerAtHighOffsetIsNotProgress() {
+        cluster.isolate(1);
+        LongStream.range(100, 105).forEach(first::append);
+        cluster.scheduler.runForMs(20);
+        first.setDiskStalled(true);
+        third.setDiskStalled(true);
+        cluster.elect(2, List.of(1, 2, 3));
+        TestBroker.AppendResult result = second.append(7);
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(result.isDone()).isFalse();
+
+        first.setDiskStalled(false);
+        cluster.waitForCatchUp(1);
+        assertThat(first.readCommitted()).containsExactly(7L);
+    }
+
+    @Test
+    void ignoresDataFromOldLeaderThatArrivesAfterElection() {
+        cluster.network.blockLink(first.endpoint, third.endpoint);
+        cluster.network.blockLink(first.endpoint, second.endpoint);
+        first.append(100);
+        cluster.scheduler.runForMs(20);
+        cluster.elect(2, List.of(2, 3), 2, 3);
+        cluster.network.unblockAllLinks();
+
+        cluster.commitValues(7);
+        cluster.waitForCatchUp(3);
+        assertThat(third.readCommitted()).containsExactly(7L);
+    }
+
+    @Test
+    void wipedFollowerCatchesUpFromLeadersDisk() {
+        long[] values = LongStream.range(0, 1_500).toArray();
+        cluster.commitValues(values);
+        restartWiped(third);
+        cluster.waitForCatchUp(3);
+        assertThat(third.readCommitted()).isEqualTo(LongStream.of(values).boxed().toList());
+    }
+
+    @Test
+    void followerBehindLogStartInstallsProducerHistoryAndCanLead() {
+        assertThat(cluster.waitForResult(first.append(1, 42, 0, 0)).baseOffset).isZero();
+        cluster.commitValues(LongStream.range(1, 1_000).toArray());
+        List<PartitionError> results = new ArrayList<>();
+        first.execute(() -> first.getPartition().advanceLogStartOffset(990, 5_000, results::add));
+        cluster.waitUntil(() -> !results.isEmpty());
+        assertThat(results).containsExactly(PartitionError.NONE);
+        assertThat(second.getPartition().getLogStartOffset()).isEqualTo(990);
+
+        restartWiped(third);
+        cluster.waitForCatchUp(3);
+        cluster.elect(3, List.of(1, 2, 3));
+        assertThat(third.readCommitted()).isEqualTo(LongStream.range(990, 1_000).boxed().toList());
+        assertThat(cluster.waitForResult(third.append(1, 42, 0, 0)).baseOffset).isZero();
+        assertThat(cluster.waitForResult(third.append(2, 42, 0, 1)).baseOffset).isEqualTo(1_000);
+    }
+
+    @Test
+    void logStartDoesNotPassHighWatermark() {
+        cluster.commitValues(1);
+        cluster.isolate(1);
+        first.append(2);
+        List<PartitionError> results = new ArrayList<>();
+        first.execute(() -> first.getPartition().advanceLogStartOffset(2, 5_000, results::add));
+        cluster.waitUntil(() -> !results.isEmpty());
+        assertThat(results).containsExactly(PartitionError.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void keepsCommittedDataThatTheLeaderLacksUnlessElectionWasForced() {
+        cluster.commitValues(1, 2);
+        cluster.waitForCatchUp(2);
+        third.crash();
+        third.fileSystem.wipeDisk();
+        third.start();
+        cluster.elect(3, List.of(3));
+        cluster.scheduler.runForMs(1_000);
+        assertThat(second.readCommitted()).containsExactly(1L, 2L);
+
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.elect(3, List.of(3));
+        cluster.waitForCatchUp(2);
+        assertThat(second.readCommitted()).isEmpty();
+    }
+
+    @Test
+    void repairsCorruptSegmentFromPeer() throws IOException {
+        long[] values = LongStream.range(0, 1_500).toArray();
+        cluster.commitValues(values);
+        Path segment = first.fileSystem.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .findFirst()
+                .orElseThrow();
+        first.fileSystem.corruptByte(segment, 10_000);
+        long repairCount = getRepairCount();
+        assertThat(first.readCommitted()).isEqualTo(LongStream.of(values).boxed().toList());
+        assertThat(getRepairCount()).isGreaterThan(repairCount);
+    }
+
+    @Test
+    void removesLogOfTopicThatWasDeletedWhileBrokerWasDown() {
+        cluster.commitValues(1);
+        cluster.waitUntil(() -> third.getLog().getDurableOffset() == 1);
+        third.crash();
+        third.start();
+        assertThat(third.getLog()).isNotNull();
+        cluster.topicDeleted = true;
+        cluster.publish();
+        assertThat(third.getLog()).isNull();
+        assertThat(first.getPartition()).isNull();
+    }
+
+    private static long getRepairCount() {
+        return CodeProbes.getCounts().getOrDefault("replication.range_repaired", 0L);
+    }
+
+    private void restartWiped(TestBroker broker) {
+        broker.crash();
+        broker.fileSystem.wipeDisk();
+        broker.start();
+        cluster.commitIsr(1, 2);
+    }
+}

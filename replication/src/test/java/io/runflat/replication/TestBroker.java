@@ -1,0 +1,148 @@
+package io.runflat.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.shard.ReplicaManager;
+import io.runflat.storage.DataDirectories;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.IoLoops;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ReadStatus;
+import io.runflat.storage.StorageConfig;
+import io.runflat.testkit.SimulatedEventLoop;
+import io.runflat.testkit.SimulatedProcess;
+import io.runflat.testkit.SimulationScheduler;
+import io.runflat.testkit.file.SimulatedFileSystem;
+import io.runflat.testkit.network.SimulatedNetwork;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A broker's storage and replication on a simulated disk and network. */
+final class TestBroker {
+    static final int BATCH_SIZE = 200;
+
+    final int id;
+    final Endpoint endpoint;
+    final SimulatedFileSystem fileSystem;
+    SimulatedProcess process;
+    DataDirectory directory;
+    long epoch;
+    boolean fenced;
+
+    private final SimulationScheduler scheduler;
+    private final SimulatedNetwork network;
+    private final ControllerChannel controller;
+    private final PartitionId partitionId;
+    private SimulatedEventLoop walLoop;
+    private EventLoop shardLoop;
+    private ReplicaManager manager;
+
+    static final class AppendResult {
+        PartitionError error;
+        long baseOffset;
+
+        boolean isDone() {
+            return error != null;
+        }
+    }
+
+    TestBroker(int id, SimulationScheduler scheduler, SimulatedNetwork network, ControllerChannel controller, PartitionId partitionId) {
+        this.id = id;
+        this.scheduler = scheduler;
+        this.network = network;
+        this.controller = controller;
+        this.partitionId = partitionId;
+        this.endpoint = new Endpoint("broker" + id, 9093);
+        this.fileSystem = new SimulatedFileSystem(scheduler.createRandom());
+    }
+
+    void start() {
+        epoch++;
+        process = scheduler.createProcess("broker" + id);
+        shardLoop = process.createLoop("shard");
+        walLoop = process.createIoLoop("wal");
+        IoLoops ioLoops = new IoLoops(walLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
+        directory = scheduler.runUntilComplete(DataDirectories.open(
+                Path.of("/data"), StorageConfig.createTiny(), fileSystem, List.of(shardLoop), ioLoops, scheduler.createRandom(), process.getAllocator()));
+        scheduler.runUntilComplete(directory.start(1));
+        manager = new ReplicaManager(id, List.of(shardLoop), List.of(directory), false, network.createTransport(process, endpoint), controller);
+    }
+
+    void crash() {
+        process.crash();
+        fileSystem.crashProcess();
+    }
+
+    void setDiskStalled(boolean stalled) {
+        walLoop.setStalled(stalled);
+    }
+
+    BrokerInfo createInfo() {
+        List<BrokerInfo.Directory> directories = List.of(new BrokerInfo.Directory(directory.getId(), DirectoryHealth.HEALTHY, 0));
+        return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false);
+    }
+
+    void applyImage(ClusterImage image) {
+        manager.applyImage(image, () -> {});
+    }
+
+    Partition getPartition() {
+        return manager.getShard(partitionId).findPartition(partitionId);
+    }
+
+    PartitionLog getLog() {
+        return directory.getLogStore(0).findLog(partitionId);
+    }
+
+    AppendResult append(long value) {
+        return append(value, RecordBatches.NO_PRODUCER_ID, -1, -1);
+    }
+
+    /** Appends a batch of one record whose payload starts with {@code value}. */
+    AppendResult append(long value, long producerId, int producerEpoch, int sequence) {
+        ByteBuf batch = Unpooled.buffer(BATCH_SIZE);
+        batch.writeLong(0).writeInt(BATCH_SIZE - 12).writeInt(-1).writeByte(RecordBatches.MAGIC);
+        batch.writeZero(26).writeLong(producerId).writeShort(producerEpoch).writeInt(sequence).writeInt(1);
+        batch.writeLong(value).writeZero(batch.writableBytes());
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
+        AppendResult result = new AppendResult();
+        execute(() -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, (error, baseOffset) -> {
+            result.error = error;
+            result.baseOffset = baseOffset;
+        }));
+        return result;
+    }
+
+    void execute(Runnable task) {
+        shardLoop.execute(task);
+    }
+
+    /** Returns the values from the log start to the high watermark, retrying cold and corrupt reads. */
+    List<Long> readCommitted() {
+        List<Long> values = new ArrayList<>();
+        long startOffset = getPartition().getLogStartOffset();
+        long deadlineMs = scheduler.getNowMs() + 10_000;
+        while (startOffset + values.size() < getPartition().getHighWatermark()) {
+            if (scheduler.getNowMs() > deadlineMs) {
+                throw new AssertionError("Read of broker " + id + " stopped at offset " + (startOffset + values.size()));
+            }
+            ReadStatus status = getPartition().read(startOffset + values.size(), 1 << 20, true, (source, index, length) -> {
+                for (int batch = index; batch < index + length; batch += BATCH_SIZE) {
+                    values.add(source.getLong(batch + RecordBatches.HEADER_SIZE));
+                }
+            });
+            scheduler.runForMs(status == ReadStatus.OK ? 0 : 5);
+        }
+        return values;
+    }
+}

@@ -1,0 +1,164 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.protocol.AlterPartitionsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.TestBroker.AppendResult;
+import io.runflat.testkit.SimulationScheduler;
+import io.runflat.testkit.network.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Four brokers and one partition on the first three. The test plays the controller and publishes each image. */
+final class TestCluster implements ControllerChannel {
+    static final PartitionId PARTITION_ID = new PartitionId(new TopicId(1, 1), 0);
+
+    final SimulationScheduler scheduler = new SimulationScheduler(1);
+    final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    final List<Proposal> proposals = new ArrayList<>();
+    final List<ReportPositionsRequest> positionReports = new ArrayList<>();
+
+    ControllerError proposalResult = ControllerError.NONE;
+    List<Integer> replicas = List.of(1, 2, 3);
+    List<Integer> targetReplicas = List.of();
+    List<Integer> isr = List.of(1, 2, 3);
+    int leader = 1;
+    int leaderEpoch;
+    int minInsyncReplicas = 2;
+    int recoveryMinInsyncReplicas = 2;
+    int handoverTarget = PartitionInfo.NO_BROKER;
+    int forcedElectionEpoch = -1;
+    boolean topicDeleted;
+
+    private final List<TestBroker> brokers = IntStream.rangeClosed(1, 4)
+            .mapToObj(id -> new TestBroker(id, scheduler, network, this, PARTITION_ID))
+            .toList();
+    private int version;
+
+    TestCluster() {
+        brokers.forEach(TestBroker::start);
+        publish();
+        waitUntil(() -> getBroker(1).getPartition().isMarkerCommitted());
+    }
+
+    TestBroker getBroker(int id) {
+        return brokers.get(id - 1);
+    }
+
+    /** Sends an image with a new partition epoch to the given brokers, or to all. */
+    void publish(int... brokerIds) {
+        version++;
+        ClusterImage image = createImage();
+        for (TestBroker broker : brokers) {
+            if (brokerIds.length == 0 || IntStream.of(brokerIds).anyMatch(id -> id == broker.id)) {
+                broker.applyImage(image);
+            }
+        }
+        scheduler.runForMs(20);
+    }
+
+    void elect(int newLeader, List<Integer> newIsr, int... brokerIds) {
+        leader = newLeader;
+        leaderEpoch++;
+        isr = newIsr;
+        handoverTarget = PartitionInfo.NO_BROKER;
+        publish(brokerIds);
+    }
+
+    void commitIsr(Integer... newIsr) {
+        isr = List.of(newIsr);
+        publish();
+    }
+
+    void isolate(int brokerId) {
+        for (TestBroker other : brokers) {
+            if (other.id != brokerId) {
+                network.blockLink(getBroker(brokerId).endpoint, other.endpoint);
+                network.blockLink(other.endpoint, getBroker(brokerId).endpoint);
+            }
+        }
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        scheduler.runUntil(condition, 30_000);
+    }
+
+    AppendResult waitForResult(AppendResult result) {
+        waitUntil(result::isDone);
+        return result;
+    }
+
+    /** Appends each value on the leader and expects an acknowledgment. */
+    void commitValues(long... values) {
+        for (long value : values) {
+            assertThat(waitForResult(getBroker(leader).append(value)).error).isEqualTo(PartitionError.NONE);
+        }
+    }
+
+    Proposal waitForProposal() {
+        proposals.clear();
+        waitUntil(() -> !proposals.isEmpty());
+        return proposals.getFirst();
+    }
+
+    /** Waits until the broker's log equals the leader's and is committed. */
+    void waitForCatchUp(int brokerId) {
+        waitUntil(() -> getBroker(brokerId).getLog().getEndPosition().equals(getBroker(leader).getLog().getEndPosition())
+                && getBroker(brokerId).getLog().getCommittedOffset() == getBroker(leader).getLog().getEndOffset());
+    }
+
+    private ClusterImage createImage() {
+        TreeMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
+        brokers.forEach(broker -> brokerInfos.put(broker.id, broker.createInfo()));
+        PartitionInfo partition = new PartitionInfo(
+                replicas,
+                replicas.stream().map(id -> getBroker(id).directory.getId()).toList(),
+                targetReplicas,
+                isr,
+                leader,
+                leaderEpoch,
+                version,
+                minInsyncReplicas,
+                recoveryMinInsyncReplicas,
+                handoverTarget,
+                leader == PartitionInfo.NO_BROKER,
+                forcedElectionEpoch,
+                List.of());
+        TopicInfo topic = new TopicInfo(PARTITION_ID.topicId(), "events", TopicConfig.DEFAULT, List.of(partition));
+        return new ClusterImage(
+                1,
+                version,
+                brokerInfos,
+                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.id(), topic)),
+                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)));
+    }
+
+    @Override
+    public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+        if (request instanceof AlterPartitionsRequest alterPartitions) {
+            proposals.addAll(alterPartitions.proposals());
+        } else {
+            positionReports.add((ReportPositionsRequest) request);
+        }
+        R response = request.createErrorResponse(proposalResult);
+        callbackLoop.scheduleMs(1, () -> callback.accept(response));
+    }
+}
