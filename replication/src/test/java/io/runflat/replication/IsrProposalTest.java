@@ -57,7 +57,8 @@ class IsrProposalTest {
         assertThat(cluster.proposals).isEmpty();
 
         follower.setDiskStalled(false);
-        assertThat(cluster.waitForProposal().admissions()).containsExactly(new Admission(3, 2, follower.directory.getId()));
+        assertThat(cluster.waitForProposal().admissions())
+                .containsExactly(new Admission(3, 2, follower.directory.getId()));
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.runflat.replication;
-import io.runflat.common.CodeProbes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.metadata.PartitionInfo;
 import java.io.IOException;
@@ -31,7 +31,8 @@ class LogReconciliationTest {
         assertThat(cluster.positionReports)
                 .filteredOn(report -> report.brokerId() == 2)
                 .flatExtracting(report -> report.answers())
-                .allMatch(answer -> answer.leaderEpoch() == 1 && answer.position().equals(new LogPosition(0, 1)));
+                .allMatch(
+                        answer -> answer.leaderEpoch() == 1 && answer.position().equals(new LogPosition(0, 1)));
     }
 
     @Test
@@ -106,7 +107,8 @@ class LogReconciliationTest {
         cluster.commitValues(values);
         restartWiped(third);
         cluster.waitForCatchUp(3);
-        assertThat(third.readCommitted()).isEqualTo(LongStream.of(values).boxed().toList());
+        assertThat(third.readCommitted())
+                .isEqualTo(LongStream.of(values).boxed().toList());
     }
 
     @Test
@@ -122,7 +124,8 @@ class LogReconciliationTest {
         restartWiped(third);
         cluster.waitForCatchUp(3);
         cluster.elect(3, List.of(1, 2, 3));
-        assertThat(third.readCommitted()).isEqualTo(LongStream.range(990, 1_000).boxed().toList());
+        assertThat(third.readCommitted())
+                .isEqualTo(LongStream.range(990, 1_000).boxed().toList());
         assertThat(cluster.waitForResult(third.append(1, 42, 0, 0)).baseOffset).isZero();
         assertThat(cluster.waitForResult(third.append(2, 42, 0, 1)).baseOffset).isEqualTo(1_000);
     }
@@ -165,7 +168,8 @@ class LogReconciliationTest {
                 .orElseThrow();
         first.fileSystem.corruptByte(segment, 10_000);
         long repairCount = getRepairCount();
-        assertThat(first.readCommitted()).isEqualTo(LongStream.of(values).boxed().toList());
+        assertThat(first.readCommitted())
+                .isEqualTo(LongStream.of(values).boxed().toList());
         assertThat(getRepairCount()).isGreaterThan(repairCount);
     }
 

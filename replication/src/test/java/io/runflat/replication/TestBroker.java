@@ -56,7 +56,12 @@ final class TestBroker {
         }
     }
 
-    TestBroker(int id, SimulationScheduler scheduler, SimulatedNetwork network, ControllerChannel controller, PartitionId partitionId) {
+    TestBroker(
+            int id,
+            SimulationScheduler scheduler,
+            SimulatedNetwork network,
+            ControllerChannel controller,
+            PartitionId partitionId) {
         this.id = id;
         this.scheduler = scheduler;
         this.network = network;
@@ -71,11 +76,24 @@ final class TestBroker {
         process = scheduler.createProcess("broker" + id);
         shardLoop = process.createLoop("shard");
         walLoop = process.createIoLoop("wal");
-        IoLoops ioLoops = new IoLoops(walLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
+        IoLoops ioLoops =
+                new IoLoops(walLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
         directory = scheduler.runUntilComplete(DataDirectories.open(
-                Path.of("/data"), StorageConfig.createTiny(), fileSystem, List.of(shardLoop), ioLoops, scheduler.createRandom(), process.getAllocator()));
+                Path.of("/data"),
+                StorageConfig.createTiny(),
+                fileSystem,
+                List.of(shardLoop),
+                ioLoops,
+                scheduler.createRandom(),
+                process.getAllocator()));
         scheduler.runUntilComplete(directory.start(1));
-        manager = new ReplicaManager(id, List.of(shardLoop), List.of(directory), false, network.createTransport(process, endpoint), controller);
+        manager = new ReplicaManager(
+                id,
+                List.of(shardLoop),
+                List.of(directory),
+                false,
+                network.createTransport(process, endpoint),
+                controller);
     }
 
     void crash() {
@@ -88,7 +106,8 @@ final class TestBroker {
     }
 
     BrokerInfo createInfo() {
-        List<BrokerInfo.Directory> directories = List.of(new BrokerInfo.Directory(directory.getId(), DirectoryHealth.HEALTHY, 0));
+        List<BrokerInfo.Directory> directories =
+                List.of(new BrokerInfo.Directory(directory.getId(), DirectoryHealth.HEALTHY, 0));
         return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false);
     }
 
@@ -112,7 +131,11 @@ final class TestBroker {
     AppendResult append(long value, long producerId, int producerEpoch, int sequence) {
         ByteBuf batch = Unpooled.buffer(BATCH_SIZE);
         batch.writeLong(0).writeInt(BATCH_SIZE - 12).writeInt(-1).writeByte(RecordBatches.MAGIC);
-        batch.writeZero(26).writeLong(producerId).writeShort(producerEpoch).writeInt(sequence).writeInt(1);
+        batch.writeZero(26)
+                .writeLong(producerId)
+                .writeShort(producerEpoch)
+                .writeInt(sequence)
+                .writeInt(1);
         batch.writeLong(value).writeZero(batch.writableBytes());
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
         AppendResult result = new AppendResult();
@@ -134,13 +157,15 @@ final class TestBroker {
         long deadlineMs = scheduler.getNowMs() + 10_000;
         while (startOffset + values.size() < getPartition().getHighWatermark()) {
             if (scheduler.getNowMs() > deadlineMs) {
-                throw new AssertionError("Read of broker " + id + " stopped at offset " + (startOffset + values.size()));
+                throw new AssertionError(
+                        "Read of broker " + id + " stopped at offset " + (startOffset + values.size()));
             }
-            ReadStatus status = getPartition().read(startOffset + values.size(), 1 << 20, true, (source, index, length) -> {
-                for (int batch = index; batch < index + length; batch += BATCH_SIZE) {
-                    values.add(source.getLong(batch + RecordBatches.HEADER_SIZE));
-                }
-            });
+            ReadStatus status = getPartition()
+                    .read(startOffset + values.size(), 1 << 20, true, (source, index, length) -> {
+                        for (int batch = index; batch < index + length; batch += BATCH_SIZE) {
+                            values.add(source.getLong(batch + RecordBatches.HEADER_SIZE));
+                        }
+                    });
             scheduler.runForMs(status == ReadStatus.OK ? 0 : 5);
         }
         return values;

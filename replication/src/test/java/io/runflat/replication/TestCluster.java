@@ -121,8 +121,12 @@ final class TestCluster implements ControllerChannel {
 
     /** Waits until the broker's log equals the leader's and is committed. */
     void waitForCatchUp(int brokerId) {
-        waitUntil(() -> getBroker(brokerId).getLog().getEndPosition().equals(getBroker(leader).getLog().getEndPosition())
-                && getBroker(brokerId).getLog().getCommittedOffset() == getBroker(leader).getLog().getEndOffset());
+        waitUntil(() -> getBroker(brokerId)
+                        .getLog()
+                        .getEndPosition()
+                        .equals(getBroker(leader).getLog().getEndPosition())
+                && getBroker(brokerId).getLog().getCommittedOffset()
+                        == getBroker(leader).getLog().getEndOffset());
     }
 
     private ClusterImage createImage() {
