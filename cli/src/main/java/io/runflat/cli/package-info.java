@@ -1,0 +1,5 @@
+/** The {@code runflat} command line. */
+@NullMarked
+package io.runflat.cli;
+
+import org.jspecify.annotations.NullMarked;

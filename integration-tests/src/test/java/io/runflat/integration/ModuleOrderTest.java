@@ -1,0 +1,84 @@
+package io.runflat.integration;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ModuleOrderTest {
+    /** A module may depend only on those after it. */
+    private static final List<String> MODULES = List.of(
+            "cli",
+            "server",
+            "kafka",
+            "groups",
+            "replication",
+            "controller",
+            "metadata",
+            "storage",
+            "transport",
+            "common");
+
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.runflat");
+
+    @Test
+    void dependenciesPointDownTheModuleList() {
+        for (int index = 1; index < MODULES.size(); index++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(toPackages(MODULES.subList(index, index + 1)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(toPackages(MODULES.subList(0, index)))
+                    .check(PRODUCT);
+        }
+    }
+
+    @Test
+    void benchReachesTheProductOnlyAsAClient() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.runflat.bench..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages(MODULES))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyKafkaAndBenchUseKafkaTypes() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.runflat.kafka..", "io.runflat.bench..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.kafka..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void simulatedCodeUsesNoSocketsOrThreads() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages(
+                        List.of("server.node", "groups", "replication", "controller", "metadata", "storage")))
+                .and()
+                .resideOutsideOfPackage("io.runflat.controller.raft..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.netty.channel..", "io.runflat.transport.netty..", "java.net..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class)
+                .check(PRODUCT);
+    }
+
+    private static String[] toPackages(List<String> modules) {
+        return modules.stream().map(module -> "io.runflat." + module + "..").toArray(String[]::new);
+    }
+}

@@ -1,0 +1,28 @@
+package io.runflat.server.config;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** The resources from which defaults are derived. */
+public record Machine(int coreCount, long memoryBytes) {
+    /** Follows container limits, CPU affinity, {@code -XX:ActiveProcessorCount} and {@code -XX:MaxRAM}. */
+    public static Machine detectMachine() {
+        long memoryBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+        long maxRamBytes = readVmOption("MaxRAM");
+        return new Machine(
+                Runtime.getRuntime().availableProcessors(),
+                maxRamBytes > 0 ? Math.min(memoryBytes, maxRamBytes) : memoryBytes);
+    }
+
+    /** Returns 0 if this JVM has no such option. */
+    private static long readVmOption(String name) {
+        try {
+            return Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption(name)
+                    .getValue());
+        } catch (IllegalArgumentException _) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.runflat.server.config;
+
+import io.runflat.common.Endpoint;
+import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.client.BrokerIdentity;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicSetting;
+import io.runflat.server.node.BrokerNodeConfig;
+import io.runflat.storage.StorageConfig;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A node's validated settings, from which the configuration of each module is created. Immutable. */
+public final class NodeConfig {
+    private static final int MAX_DEFAULT_SHARD_COUNT = 8;
+    private static final long MIB = 1024 * 1024;
+
+    private final SettingValues values;
+    private final long memoryBytesPerDirectory;
+    private final SortedMap<Integer, Endpoint> voters;
+    private final Listeners listeners;
+
+    private NodeConfig(SettingValues values, Machine machine) {
+        this.values = values;
+        memoryBytesPerDirectory = machine.memoryBytes() / getDirectories().size();
+        voters = Listeners.toMap(values.getValue(Settings.CONTROLLER_QUORUM_VOTERS));
+        if (new HashSet<>(voters.values()).size() < voters.size()) {
+            throw values.createConflict(Settings.CONTROLLER_QUORUM_VOTERS, "two controllers have the same address");
+        }
+        listeners = getRole() == Role.BROKER ? validateBroker(machine) : validateController();
+    }
+
+    /** @throws ConfigException if the node cannot start with {@code entries} */
+    public static NodeConfig parseEntries(
+            Map<String, String> entries, Machine machine, Consumer<String> warningHandler) {
+        return new NodeConfig(SettingValues.validateEntries(entries, warningHandler), machine);
+    }
+
+    public Role getRole() {
+        return values.getValue(Settings.PROCESS_ROLES);
+    }
+
+    public int getNodeId() {
+        return values.getValue(Settings.NODE_ID);
+    }
+
+    public String getClusterId() {
+        return values.getValue(Settings.CLUSTER_ID);
+    }
+
+    public List<Path> getDirectories() {
+        return values.getValue(Settings.LOG_DIRS);
+    }
+
+    public Listeners getListeners() {
+        return listeners;
+    }
+
+    public Optional<Path> findFaultControlFile() {
+        return values.findValue(Settings.FAULT_INJECTION_CONTROL_FILE);
+    }
+
+    public ControllerConfig createControllerConfig() {
+        return new ControllerConfig(
+                getNodeId(),
+                getClusterId(),
+                voters,
+                values.getValue(Settings.BROKER_SESSION_TIMEOUT_MS),
+                values.getValue(Settings.RECOVERY_ELECTION_WAIT_MS),
+                values.getValue(Settings.REPLICA_PLACEMENT_WIDTH),
+                values.getValue(Settings.AUTO_LEADER_REBALANCE_ENABLE));
+    }
+
+    public BrokerNodeConfig createBrokerNodeConfig() {
+        BrokerIdentity identity = new BrokerIdentity(
+                getNodeId(),
+                getClusterId(),
+                values.findValue(Settings.BROKER_RACK).orElse(null),
+                listeners.advertised(),
+                listeners.getInternalEndpoint(),
+                values.getValue(Settings.SHARD_COUNT));
+        return new BrokerNodeConfig(identity, voters, createGroupConfig(), createTopicDefaults());
+    }
+
+    public StorageConfig createStorageConfig(long volumeBytes) {
+        StorageConfig defaults = StorageConfig.createDefault(memoryBytesPerDirectory, volumeBytes);
+        StorageConfig.Timing timing = defaults.timing();
+        return defaults.withMemoryBudget(values.getValue(Settings.STORAGE_MEMORY_BYTES))
+                .withTiming(new StorageConfig.Timing(
+                        timing.tickMs(),
+                        timing.retentionCheckMs(),
+                        timing.idleFlushMs(),
+                        timing.stallTimeoutMs(),
+                        timing.healthyPeriodMs(),
+                        values.getValue(Settings.PRODUCER_ID_EXPIRATION_MS)));
+    }
+
+    public KafkaServerConfig createKafkaServerConfig() {
+        return new KafkaServerConfig(
+                getNodeId(),
+                getClusterId(),
+                values.getValue(Settings.AUTO_CREATE_TOPICS_ENABLE),
+                values.getValue(Settings.SOCKET_REQUEST_MAX_BYTES),
+                values.getValue(Settings.CONNECTIONS_MAX_IDLE_MS),
+                values.getValue(Settings.QUEUED_MAX_REQUEST_BYTES),
+                values.getValue(Settings.QUEUED_MAX_RESPONSE_BYTES),
+                values.describeBrokerSettings());
+    }
+
+    private TopicDefaults createTopicDefaults() {
+        SortedMap<String, String> topicSettings = new TreeMap<>();
+        for (TopicSetting setting : TopicSetting.values()) {
+            values.findExplicitText(setting.getBrokerSettingName())
+                    .ifPresent(text -> topicSettings.put(setting.getName(), setting.normalizeValue(text)));
+        }
+        return new TopicDefaults(
+                values.getValue(Settings.NUM_PARTITIONS),
+                values.getValue(Settings.DEFAULT_REPLICATION_FACTOR),
+                topicSettings);
+    }
+
+    private GroupConfig createGroupConfig() {
+        return new GroupConfig(
+                values.getValue(Settings.OFFSETS_TOPIC_NUM_PARTITIONS),
+                values.getValue(Settings.OFFSETS_TOPIC_REPLICATION_FACTOR),
+                TimeUnit.MINUTES.toMillis(values.getValue(Settings.OFFSETS_RETENTION_MINUTES)),
+                values.getValue(Settings.OFFSETS_RETENTION_CHECK_INTERVAL_MS),
+                values.getValue(Settings.OFFSETS_COMMIT_TIMEOUT_MS),
+                values.getValue(Settings.OFFSET_METADATA_MAX_BYTES),
+                values.getValue(Settings.GROUP_INITIAL_REBALANCE_DELAY_MS),
+                values.getValue(Settings.GROUP_MIN_SESSION_TIMEOUT_MS),
+                values.getValue(Settings.GROUP_MAX_SESSION_TIMEOUT_MS),
+                values.getValue(Settings.GROUP_MAX_SIZE),
+                values.getValue(Settings.OFFSETS_SNAPSHOT_MIN_BYTES));
+    }
+
+    private Listeners validateController() {
+        Endpoint voterEndpoint = voters.get(getNodeId());
+        if (voterEndpoint == null) {
+            throw values.createConflict(
+                    Settings.NODE_ID, "expected an ID in controller.quorum.voters " + voters.keySet());
+        }
+        if (getDirectories().size() > 1) {
+            throw values.createConflict(Settings.LOG_DIRS, "a controller takes one directory");
+        }
+        return Listeners.createForController(values, voterEndpoint);
+    }
+
+    private Listeners validateBroker(Machine machine) {
+        if (voters.containsKey(getNodeId())) {
+            throw values.createConflict(
+                    Settings.NODE_ID,
+                    "a broker's ID must differ from those in controller.quorum.voters " + voters.keySet());
+        }
+        int maxSessionTimeoutMs = values.getValue(Settings.GROUP_MAX_SESSION_TIMEOUT_MS);
+        if (values.getValue(Settings.GROUP_MIN_SESSION_TIMEOUT_MS) > maxSessionTimeoutMs) {
+            throw values.createConflict(
+                    Settings.GROUP_MIN_SESSION_TIMEOUT_MS,
+                    "it exceeds group.max.session.timeout.ms=" + maxSessionTimeoutMs);
+        }
+        for (Path directory : getDirectories()) {
+            if (getDirectories().stream().filter(directory::startsWith).count() > 1) {
+                throw values.createConflict(Settings.LOG_DIRS, directory + " is inside another data directory");
+            }
+        }
+        deriveBrokerDefaults(machine);
+        return Listeners.createForBroker(values);
+    }
+
+    private void deriveBrokerDefaults(Machine machine) {
+        long queueBytes = Math.clamp(machine.memoryBytes() / 32, 32 * MIB, 256 * MIB);
+        values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
+        values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
+        values.deriveDefault(Settings.SHARD_COUNT, Math.min(machine.coreCount(), MAX_DEFAULT_SHARD_COUNT));
+        values.deriveDefault(
+                Settings.STORAGE_MEMORY_BYTES,
+                StorageConfig.createDefault(memoryBytesPerDirectory, 0).memory().budgetBytes());
+        deriveMilliseconds(TopicSetting.RETENTION_MS, Settings.LOG_RETENTION_MINUTES, TimeUnit.MINUTES);
+        deriveMilliseconds(TopicSetting.RETENTION_MS, Settings.LOG_RETENTION_HOURS, TimeUnit.HOURS);
+        deriveMilliseconds(TopicSetting.SEGMENT_MS, Settings.LOG_ROLL_HOURS, TimeUnit.HOURS);
+    }
+
+    /** Keeps -1, which means no limit. */
+    private void deriveMilliseconds(TopicSetting target, Setting<Integer> source, TimeUnit unit) {
+        values.findValue(source)
+                .ifPresent(value ->
+                        values.setIfAbsent(target.getBrokerSettingName(), value < 0 ? -1 : unit.toMillis(value)));
+    }
+}

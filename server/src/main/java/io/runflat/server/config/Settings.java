@@ -1,0 +1,309 @@
+package io.runflat.server.config;
+
+import static io.runflat.server.config.Role.BROKER;
+import static io.runflat.server.config.Role.CONTROLLER;
+import static io.runflat.server.config.ValueFormat.createChoice;
+import static io.runflat.server.config.ValueFormat.createIntRange;
+import static io.runflat.server.config.ValueFormat.createLongRange;
+import static java.lang.Integer.MAX_VALUE;
+
+import io.runflat.common.Endpoint;
+import io.runflat.controller.ControllerConfig;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicSetting;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The table of settings. Validation, DescribeConfigs and docs/configuration.md all come from it. */
+final class Settings {
+    private static final int MIB = 1024 * 1024;
+    private static final GroupConfig GROUPS = GroupConfig.DEFAULTS;
+    private static final Map<String, Setting<?>> SETTINGS_BY_NAME = new LinkedHashMap<>();
+
+    static final Setting<Role> PROCESS_ROLES = defineRequired(
+            "process.roles",
+            createChoice(List.of(Role.values()), "a process has exactly one role"),
+            "The role of this process.");
+    static final Setting<Integer> NODE_ID = defineRequired(
+            "node.id", createIntRange(0, MAX_VALUE), "Unique among the brokers and controllers of the cluster.");
+    static final Setting<String> CLUSTER_ID = defineRequired(
+            "cluster.id", ValueFormat.TEXT, "The same on every node. Nodes with different values refuse each other.");
+    static final Setting<List<Map.Entry<Integer, Endpoint>>> CONTROLLER_QUORUM_VOTERS =
+            defineRequired("controller.quorum.voters", AddressFormats.VOTERS, "Every controller of the cluster.");
+    static final Setting<List<Path>> LOG_DIRS = defineRequired(
+            "log.dirs",
+            ValueFormat.createList(
+                    "paths", text -> Path.of(text).toAbsolutePath().normalize(), path -> path),
+            "The data directories, one per disk. They are created if missing. A controller takes one.");
+
+    static final Setting<List<Map.Entry<String, Endpoint>>> LISTENERS = define(
+            "listeners",
+            null,
+            AddressFormats.LISTENERS,
+            null,
+            "The sockets to bind. An empty host is loopback, or all interfaces if the listener is advertised at another"
+                    + " host. Default: `PLAINTEXT://127.0.0.1:9092`; for a controller, the port of its voter entry with an"
+                    + " empty host.");
+    static final Setting<List<Map.Entry<String, Endpoint>>> ADVERTISED_LISTENERS = define(
+            "advertised.listeners",
+            null,
+            AddressFormats.LISTENERS,
+            null,
+            "Where clients and peers reach a broker's listeners. Default: the bound addresses.");
+    static final Setting<List<String>> CONTROLLER_LISTENER_NAMES = define(
+            "controller.listener.names",
+            null,
+            AddressFormats.LISTENER_NAMES,
+            "CONTROLLER",
+            "A controller's listener has one of these names, and a broker's listeners have none.");
+    static final Setting<String> INTER_BROKER_LISTENER_NAME = define(
+            "inter.broker.listener.name",
+            null,
+            AddressFormats.LISTENER_NAME,
+            null,
+            "The only listener of a broker that accepts replication. It serves clients too. Default: the only listener,"
+                    + " or else `PLAINTEXT`.");
+    static final Setting<List<Map.Entry<String, String>>> LISTENER_SECURITY_PROTOCOL_MAP = define(
+            "listener.security.protocol.map",
+            null,
+            AddressFormats.PROTOCOLS,
+            null,
+            "The protocol of each listener. Only `PLAINTEXT`, the default, is supported.");
+    static final Setting<Path> FAULT_INJECTION_CONTROL_FILE = define(
+            "fault.injection.control.file",
+            null,
+            ValueFormat.PATH,
+            null,
+            "Enables [fault injection](#fault-injection) from this file. For tests only.");
+
+    static final Setting<String> BROKER_RACK = define(
+            "broker.rack", BROKER, ValueFormat.TEXT, null, "Replicas of a partition are placed in different racks.");
+    static final Setting<Integer> SHARD_COUNT = define(
+            "num.shards",
+            BROKER,
+            createIntRange(1, 256),
+            null,
+            "The event loops that serve partitions and connections. Default: one per core, at most 8.");
+    static final Setting<Long> STORAGE_MEMORY_BYTES = define(
+            "storage.memory.bytes",
+            BROKER,
+            createLongRange(16 * MIB, Long.MAX_VALUE),
+            null,
+            "Off-heap memory per data directory for unwritten data and caches; it sets how long a stall is absorbed."
+                    + " Default: a quarter of the memory divided by the directories, from 128 MiB to 2 GiB.");
+    static final Setting<Long> QUEUED_MAX_REQUEST_BYTES = define(
+            "queued.max.request.bytes",
+            BROKER,
+            createLongRange(MIB, Long.MAX_VALUE),
+            null,
+            "Off-heap memory for client requests. Default: 1/32 of the memory, from 32 MiB to 256 MiB.");
+    static final Setting<Long> QUEUED_MAX_RESPONSE_BYTES = define(
+            "queued.max.response.bytes",
+            BROKER,
+            createLongRange(MIB, Long.MAX_VALUE),
+            null,
+            "Off-heap memory for unsent responses. Default: 1/32 of the memory, from 32 MiB to 256 MiB.");
+    static final Setting<Integer> SOCKET_REQUEST_MAX_BYTES = define(
+            "socket.request.max.bytes",
+            BROKER,
+            createIntRange(1024, 1024 * MIB),
+            100 * MIB,
+            "A larger client request closes its connection.");
+    static final Setting<Long> CONNECTIONS_MAX_IDLE_MS = define(
+            "connections.max.idle.ms",
+            BROKER,
+            createLongRange(1_000, Long.MAX_VALUE),
+            600_000,
+            "A client connection is closed after this time without a request.");
+    static final Setting<Integer> PRODUCER_ID_EXPIRATION_MS = define(
+            "producer.id.expiration.ms",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            TimeUnit.DAYS.toMillis(1),
+            "A partition discards the sequence numbers of a producer that has been idle for this time.");
+    static final Setting<Boolean> AUTO_CREATE_TOPICS_ENABLE = define(
+            "auto.create.topics.enable",
+            BROKER,
+            ValueFormat.BOOLEAN,
+            true,
+            "Whether a client's request for an unknown topic creates it.");
+    static final Setting<Integer> NUM_PARTITIONS = define(
+            "num.partitions",
+            BROKER,
+            createIntRange(1, 100_000),
+            TopicDefaults.STANDARD.partitionCount(),
+            "The default partition count of a new topic.");
+    static final Setting<Integer> DEFAULT_REPLICATION_FACTOR = define(
+            "default.replication.factor",
+            BROKER,
+            createIntRange(1, Short.MAX_VALUE),
+            TopicDefaults.STANDARD.replicationFactor(),
+            "The default replica count of a new topic. Creation is refused if there are fewer brokers.");
+
+    static final Setting<Integer> OFFSETS_TOPIC_NUM_PARTITIONS = define(
+            "offsets.topic.num.partitions",
+            BROKER,
+            createIntRange(1, 10_000),
+            GROUPS.offsetsTopicPartitionCount(),
+            "The partition count with which the topic for groups and committed offsets is created.");
+    static final Setting<Integer> OFFSETS_TOPIC_REPLICATION_FACTOR = define(
+            "offsets.topic.replication.factor",
+            BROKER,
+            createIntRange(1, Short.MAX_VALUE),
+            GROUPS.offsetsTopicReplicationFactor(),
+            "The replica count of that topic. Groups are unavailable until there are this many brokers.");
+    static final Setting<Integer> OFFSETS_RETENTION_MINUTES = define(
+            "offsets.retention.minutes",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            TimeUnit.MILLISECONDS.toMinutes(GROUPS.offsetsRetentionMs()),
+            "How long the committed offsets of an empty group are kept.");
+    static final Setting<Long> OFFSETS_RETENTION_CHECK_INTERVAL_MS = define(
+            "offsets.retention.check.interval.ms",
+            BROKER,
+            createLongRange(1, Long.MAX_VALUE),
+            GROUPS.retentionCheckIntervalMs(),
+            "The interval of the check for expired offsets.");
+    static final Setting<Integer> OFFSETS_COMMIT_TIMEOUT_MS = define(
+            "offsets.commit.timeout.ms",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            GROUPS.commitTimeoutMs(),
+            "How long an offset commit waits for replication.");
+    static final Setting<Long> OFFSETS_SNAPSHOT_MIN_BYTES = define(
+            "offsets.snapshot.min.bytes",
+            BROKER,
+            createLongRange(1024, Long.MAX_VALUE),
+            GROUPS.snapshotMinBytes(),
+            "The minimum growth of an offsets partition between two snapshots.");
+    static final Setting<Integer> OFFSET_METADATA_MAX_BYTES = define(
+            "offset.metadata.max.bytes",
+            BROKER,
+            createIntRange(0, Short.MAX_VALUE),
+            GROUPS.maxOffsetMetadataBytes(),
+            "The largest metadata string of a committed offset.");
+    static final Setting<Integer> GROUP_INITIAL_REBALANCE_DELAY_MS = define(
+            "group.initial.rebalance.delay.ms",
+            BROKER,
+            createIntRange(0, MAX_VALUE),
+            GROUPS.initialRebalanceDelayMs(),
+            "How long an empty group waits for more members before its first rebalance.");
+    static final Setting<Integer> GROUP_MIN_SESSION_TIMEOUT_MS = define(
+            "group.min.session.timeout.ms",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            GROUPS.minSessionTimeoutMs(),
+            "The lowest `session.timeout.ms` that a consumer may use.");
+    static final Setting<Integer> GROUP_MAX_SESSION_TIMEOUT_MS = define(
+            "group.max.session.timeout.ms",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            GROUPS.maxSessionTimeoutMs(),
+            "The highest `session.timeout.ms` that a consumer may use.");
+    static final Setting<Integer> GROUP_MAX_SIZE = define(
+            "group.max.size",
+            BROKER,
+            createIntRange(1, MAX_VALUE),
+            GROUPS.maxGroupSize(),
+            "The largest member count of a group.");
+
+    static final Setting<Integer> BROKER_SESSION_TIMEOUT_MS = define(
+            "broker.session.timeout.ms",
+            CONTROLLER,
+            createIntRange(500, 600_000),
+            ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
+            "A broker without heartbeats is fenced after this time. A crashed process is fenced at once.");
+    static final Setting<Integer> RECOVERY_ELECTION_WAIT_MS = define(
+            "recovery.election.wait.ms",
+            CONTROLLER,
+            createIntRange(0, MAX_VALUE),
+            ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
+            "How long a recovery election that has enough answers waits for the remaining replicas.");
+    static final Setting<Integer> REPLICA_PLACEMENT_WIDTH = define(
+            "replica.placement.width",
+            CONTROLLER,
+            createIntRange(2, 1_000),
+            ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
+            "The number of replication peers per broker at which placement aims.");
+    static final Setting<Boolean> AUTO_LEADER_REBALANCE_ENABLE = define(
+            "auto.leader.rebalance.enable",
+            CONTROLLER,
+            ValueFormat.BOOLEAN,
+            true,
+            "Whether leadership returns to the preferred replicas automatically.");
+
+    static final Setting<Integer> LOG_RETENTION_MINUTES = define(
+            "log.retention.minutes",
+            BROKER,
+            createIntRange(-1, MAX_VALUE),
+            null,
+            "Applies if `log.retention.ms` is not set.");
+    static final Setting<Integer> LOG_RETENTION_HOURS = define(
+            "log.retention.hours",
+            BROKER,
+            createIntRange(-1, MAX_VALUE),
+            null,
+            "Applies if neither `log.retention.ms` nor `log.retention.minutes` is set.");
+    static final Setting<Integer> LOG_ROLL_HOURS = define(
+            "log.roll.hours", BROKER, createIntRange(1, MAX_VALUE), null, "Applies if `log.roll.ms` is not set.");
+
+    static {
+        for (TopicSetting setting : TopicSetting.values()) {
+            define(
+                    setting.getBrokerSettingName(),
+                    BROKER,
+                    new ValueFormat<>("as for the topic setting", setting::normalizeValue),
+                    setting.getDefaultValue(),
+                    "The default of the topic setting `" + setting.getName() + "`. " + setting.getDocumentation());
+        }
+        define(
+                "delete.topic.enable",
+                null,
+                createChoice(List.of(true), "topic deletion cannot be disabled"),
+                true,
+                "Topic deletion cannot be disabled.");
+        define(
+                "security.inter.broker.protocol",
+                null,
+                createChoice(List.of(Listeners.PLAINTEXT), Listeners.SECURITY_IS_UNSUPPORTED),
+                Listeners.PLAINTEXT,
+                "The protocol between brokers.");
+    }
+
+    private Settings() {}
+
+    /** Returns the settings in the order of their definition. */
+    static Collection<Setting<?>> getAllSettings() {
+        return Collections.unmodifiableCollection(SETTINGS_BY_NAME.values());
+    }
+
+    static @Nullable Setting<?> findSetting(String name) {
+        return SETTINGS_BY_NAME.get(name);
+    }
+
+    private static <T> Setting<T> defineRequired(String name, ValueFormat<T> format, String documentation) {
+        return addSetting(new Setting<>(name, null, format, true, null, documentation));
+    }
+
+    private static <T> Setting<T> define(
+            String name,
+            @Nullable Role role,
+            ValueFormat<T> format,
+            @Nullable Object defaultValue,
+            String documentation) {
+        String defaultText = defaultValue == null ? null : defaultValue.toString();
+        return addSetting(new Setting<>(name, role, format, false, defaultText, documentation));
+    }
+
+    private static <T> Setting<T> addSetting(Setting<T> setting) {
+        SETTINGS_BY_NAME.put(setting.name(), setting);
+        return setting;
+    }
+}

@@ -1,0 +1,14 @@
+package io.runflat.server.node;
+
+import io.runflat.common.Endpoint;
+import io.runflat.controller.client.BrokerIdentity;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.metadata.TopicDefaults;
+import java.util.SortedMap;
+
+/** {@code controllers} has the endpoint of every controller by node ID. */
+public record BrokerNodeConfig(
+        BrokerIdentity identity,
+        SortedMap<Integer, Endpoint> controllers,
+        GroupConfig groups,
+        TopicDefaults topicDefaults) {}

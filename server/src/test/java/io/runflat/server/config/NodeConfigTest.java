@@ -1,0 +1,145 @@
+package io.runflat.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.runflat.common.Endpoint;
+import io.runflat.controller.ControllerConfig;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.kafka.KafkaServerConfig.BrokerSetting;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+    private static final long GIB = 1L << 30;
+
+    private final List<String> warnings = new ArrayList<>();
+
+    @Test
+    void brokerDefaultsFollowTheMachineAndUseLoopback() {
+        NodeConfig config = parseConfig("log.dirs=/a, /b,");
+        assertThat(config.getListeners().bound()).containsOnly(entry("PLAINTEXT", new Endpoint("127.0.0.1", 9092)));
+        assertThat(config.createBrokerNodeConfig().identity().shardCount()).isEqualTo(2);
+        assertThat(config.createBrokerNodeConfig().groups()).isEqualTo(GroupConfig.DEFAULTS);
+        assertThat(config.createStorageConfig(100 * GIB).memory().budgetBytes()).isEqualTo(GIB);
+        assertThat(config.findFaultControlFile()).isEmpty();
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void controllerListensAtItsVoterAddressByDefault() {
+        NodeConfig config = parseConfig("process.roles=controller;node.id=100");
+        assertThat(config.getListeners().bound()).containsOnly(entry("CONTROLLER", new Endpoint("localhost", 9093)));
+        ControllerConfig controllerConfig = config.createControllerConfig();
+        assertThat(controllerConfig).isEqualTo(ControllerConfig.createDefault(100, "test", controllerConfig.voters()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            listeners=a://:1 | 127.0.0.1:1 | 127.0.0.1:1
+            listeners=A://:1;advertised.listeners=A://b1.example.com:2 | :1 | b1.example.com:2
+            listeners=A://0.0.0.0:1;advertised.listeners=A://localhost:1 | 0.0.0.0:1 | localhost:1
+            listeners=A://[::1]:1 | [::1]:1 | [::1]:1
+            listeners=SSL://h:1;listener.security.protocol.map=SSL:PLAINTEXT,X:SASL_SSL | h:1 | h:1
+            """)
+    void resolvesBoundAndAdvertisedAddresses(String overrides, String expectedBound, String expectedAdvertised) {
+        Listeners listeners = parseConfig(overrides).getListeners();
+        assertThat(listeners.bound().get(listeners.internalName())).hasToString(expectedBound);
+        assertThat(listeners.getInternalEndpoint()).hasToString(expectedAdvertised);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            log.retention.hours=2 | 7200000
+            log.retention.hours=-1 | -1
+            log.retention.hours=2;log.retention.minutes=3 | 180000
+            log.retention.minutes=3;log.retention.ms=4 | 4
+            """)
+    void smallestRetentionUnitTakesPrecedence(String overrides, String expectedMs) {
+        assertThat(parseConfig(overrides).createKafkaServerConfig().brokerSettings())
+                .containsEntry("log.retention.ms", new BrokerSetting(expectedMs, false))
+                .containsEntry("num.shards", new BrokerSetting("2", true));
+        assertThat(parseConfig(overrides)
+                        .createBrokerNodeConfig()
+                        .topicDefaults()
+                        .settings())
+                .containsOnly(entry("retention.ms", expectedMs));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            node.id=-1 | node.id=-1: expected an integer from 0 to 2147483647
+            node.id=99999999999999999999 | expected an integer from 0
+            node.id= | the value is empty
+            node.id=100 | must differ from those in controller.quorum.voters
+            process.roles=broker,controller | exactly one role; expected broker or controller
+            process.roles=controller | expected an ID in controller.quorum.voters [100]
+            process.roles=controller;node.id=100;log.dirs=/a,/b | one directory
+            process.roles=controller;node.id=100;listeners=X://:1 | controller.listener.names [CONTROLLER]
+            log.dirs="/a" | no quotes
+            log.dirs=/a # fast disk | its own line
+            log.dirs=/a,/a/. | /a occurs twice
+            log.dirs=/a,/a/b | inside another
+            log.dirs=, | the list is empty
+            cluster.id=a\u200Bb | cluster.id=a<U+200B>b: the value has an invisible character
+            listeners=localhost:9092 | expected a comma-separated list of NAME://HOST:PORT
+            listeners=A://:70000 | port 70000
+            listeners=A://:1,B://:1;inter.broker.listener.name=A | same address
+            listeners=A://:1,B://:2 | inter.broker.listener.name=PLAINTEXT: expected one of the listeners [A, B]
+            listeners=A://0.0.0.0:1 | Missing advertised.listeners: clients cannot connect to 0.0.0.0:1
+            listeners=CONTROLLER://:1 | a broker must not have
+            listeners=SSL://:1 | TLS and SASL are not supported
+            listeners=A://:1;listener.security.protocol.map=A:SASL_SSL | TLS and SASL are not supported
+            advertised.listeners=B://h:1 | B is not one of the listeners [PLAINTEXT]
+            controller.quorum.voters=2@h:1,2@h:2 | 2 occurs twice
+            controller.quorum.voters=2@h:1,3@h:1 | same address
+            controller.quorum.voters=2@0.0.0.0:1 | no host that other nodes can connect to
+            group.min.session.timeout.ms=2000000 | exceeds group.max.session.timeout.ms=1800000
+            min.insync.replicas=0 | min.insync.replicas=0: expected an integer from 1
+            log.cleanup.policy=compact | compaction is not supported
+            authorizer.class.name=X | there is no authorization
+            min.insync.replica=2 | did you mean min.insync.replicas?
+            NUM_PARTITIONS=2 | did you mean num.partitions?
+            retention.ms=2 | did you mean log.retention.ms?
+            something=2 | Unknown setting "something"; docs/configuration.md
+            """)
+    void refusesWithTheCause(String overrides, String expectedMessage) {
+        assertThatThrownBy(() -> parseConfig(overrides))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void reportsAllProblemsAtOnce() {
+        assertThatThrownBy(() -> NodeConfig.parseEntries(Map.of("node.id", "x"), new Machine(2, GIB), warnings::add))
+                .hasMessageContainingAll("Invalid node.id=x", "Missing process.roles", "Missing log.dirs");
+    }
+
+    @Test
+    void warnsAboutIgnoredSettingsWithoutTheirValues() {
+        parseConfig("num.io.threads=8;ssl.key.password=secret;broker.session.timeout.ms=9000;broker.rack=");
+        assertThat(warnings)
+                .containsExactly(
+                        "num.io.threads is a Kafka setting that has no meaning in Runflat, and is ignored",
+                        "ssl.key.password is a Kafka setting that has no meaning in Runflat, and is ignored",
+                        "broker.session.timeout.ms is a controller setting, and is ignored on a broker");
+    }
+
+    /** {@code overrides} has entries separated by semicolons, which replace those of a minimal broker. */
+    private NodeConfig parseConfig(String overrides) {
+        String minimal =
+                "process.roles=broker;node.id=1;cluster.id=test;controller.quorum.voters=100@localhost:9093;log.dirs=/data;";
+        Map<String, String> entries = new LinkedHashMap<>();
+        for (String entry : (minimal + overrides).split(";", 0)) {
+            String[] keyAndValue = entry.split("=", 2);
+            entries.put(keyAndValue[0], keyAndValue[1]);
+        }
+        return NodeConfig.parseEntries(entries, new Machine(2, 8 * GIB), warnings::add);
+    }
+}
