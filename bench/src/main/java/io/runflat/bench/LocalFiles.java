@@ -1,12 +1,15 @@
 package io.runflat.bench;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -26,9 +29,18 @@ public final class LocalFiles {
 
     public static Path createTemporaryDirectory(Path parent, String prefix) {
         try {
-            return Files.createTempDirectory(createDirectories(parent), prefix);
+            return Files.createTempDirectory(createDirectories(parent), prefix).toRealPath();
         } catch (IOException e) {
             throw new BenchException("Cannot create a directory in " + parent, e);
+        }
+    }
+
+    /** Lets a long run fail before it starts if its output could not be saved. */
+    public static void checkIsWritable(String optionName, Path file) {
+        Path parent = file.toAbsolutePath().getParent();
+        boolean isOtherType = Files.exists(file) && !Files.isRegularFile(file);
+        if (parent == null || isOtherType || !Files.isDirectory(parent) || !Files.isWritable(parent)) {
+            throw new BenchException(optionName + " must name a regular file in a writable directory, but is " + file);
         }
     }
 
@@ -54,6 +66,14 @@ public final class LocalFiles {
         }
         // A colon needs no escape in a value, and listener addresses are easier to read without it.
         replaceFile(file, text.toString().replace("\\:", ":"));
+    }
+
+    public static String readText(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new BenchException("Cannot read " + file, e);
+        }
     }
 
     public static Properties readProperties(Path file) {
@@ -89,12 +109,21 @@ public final class LocalFiles {
         }
     }
 
-    private static List<Path> listTree(Path root) throws IOException {
-        if (!Files.exists(root)) {
-            return List.of();
+    /** Lists parents before their children. Entries that are deleted meanwhile are skipped. */
+    public static List<Path> listTree(Path root) {
+        List<Path> paths = new ArrayList<>();
+        if (Files.exists(root, NOFOLLOW_LINKS)) {
+            paths.add(root);
         }
-        try (Stream<Path> paths = Files.walk(root)) {
-            return paths.toList();
+        if (Files.isDirectory(root, NOFOLLOW_LINKS)) {
+            try (Stream<Path> children = Files.list(root)) {
+                children.forEach(child -> paths.addAll(listTree(child)));
+            } catch (NoSuchFileException e) {
+                return List.of();
+            } catch (IOException e) {
+                throw new BenchException("Cannot list " + root, e);
+            }
         }
+        return paths;
     }
 }

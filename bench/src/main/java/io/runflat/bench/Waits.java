@@ -2,6 +2,7 @@ package io.runflat.bench;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Bounded waits. An interrupt ends each of them with a {@link BenchException}. */
 public final class Waits {
@@ -14,6 +15,18 @@ public final class Waits {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNs >= 0) {
+                return false;
+            }
+            sleepFor(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    /** Returns whether {@code remaining} reached 0 without ever going {@code timeout} without a decrease. */
+    public static boolean waitUntilZero(Duration timeout, LongSupplier remaining) {
+        for (long count = remaining.getAsLong(); count > 0; count = remaining.getAsLong()) {
+            long previousCount = count;
+            if (!waitUntil(timeout, () -> remaining.getAsLong() < previousCount)) {
                 return false;
             }
             sleepFor(POLL_INTERVAL);

@@ -2,6 +2,7 @@ package io.runflat.bench.cluster;
 
 import io.runflat.bench.BenchException;
 import io.runflat.bench.LocalFiles;
+import io.runflat.bench.Units;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,9 +32,9 @@ public record ClusterLayout(Path directory, String clusterId, int brokerCount, i
     private static final int MAX_PORT = 65_535;
 
     public ClusterLayout {
-        checkRange("The broker count", brokerCount, FIRST_CONTROLLER_ID - 1);
-        checkRange("The controller count", controllerCount, MAX_CONTROLLER_COUNT);
-        checkRange("The base port", basePort, MAX_PORT + 1 - getPortCount(brokerCount, controllerCount));
+        Units.checkRange("The broker count", brokerCount, 1, FIRST_CONTROLLER_ID - 1);
+        Units.checkRange("The controller count", controllerCount, 1, MAX_CONTROLLER_COUNT);
+        Units.checkRange("The base port", basePort, 1, MAX_PORT + 1 - getPortCount(brokerCount, controllerCount));
     }
 
     /** Creates a layout with a new cluster ID. A {@code basePort} of 0 selects free ports. */
@@ -104,11 +105,5 @@ public record ClusterLayout(Path directory, String clusterId, int brokerCount, i
 
     private static int getPortCount(int brokerCount, int controllerCount) {
         return 2 * brokerCount + controllerCount;
-    }
-
-    private static void checkRange(String name, int value, int maximum) {
-        if (value < 1 || value > maximum) {
-            throw new BenchException(name + " must be between 1 and " + maximum + ", but is " + value);
-        }
     }
 }

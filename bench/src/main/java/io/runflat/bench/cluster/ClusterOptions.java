@@ -1,12 +1,15 @@
 package io.runflat.bench.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
+import io.runflat.bench.SystemCommands;
+import io.runflat.bench.Units;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,6 +22,9 @@ public final class ClusterOptions {
     private record JvmOption(Predicate<Node> selector, String option) {}
 
     private static final int DEFAULT_REPLICA_COUNT = 3;
+    private static final int MAX_DEFAULT_CORE_COUNT = 4;
+    private static final long MIN_NODE_MEMORY_BYTES = Units.GIB;
+    private static final long MAX_DEFAULT_MEMORY_BYTES = 4 * Units.GIB;
 
     final Path directory;
     int brokerCount = 3;
@@ -30,6 +36,8 @@ public final class ClusterOptions {
     private final List<Property> properties = new ArrayList<>();
     private final List<JvmOption> jvmOptions = new ArrayList<>();
     private final Map<Integer, String> cpuLists = new HashMap<>();
+    private final Map<Integer, List<String>> commandPrefixes = new HashMap<>();
+    private long brokerMemoryBytes;
     private boolean hasFaultInjection = true;
     private @Nullable NodeLauncher launcher;
 
@@ -97,23 +105,58 @@ public final class ClusterOptions {
         return this;
     }
 
+    /** Adds a command that runs before the node's own and execs it. */
+    public ClusterOptions addCommandPrefix(int nodeId, List<String> prefix) {
+        commandPrefixes.computeIfAbsent(nodeId, _ -> new ArrayList<>()).addAll(prefix);
+        return this;
+    }
+
+    /** Sets the machine size that each broker assumes. By default the brokers share half the memory, up to 4 GiB each. */
+    public ClusterOptions setBrokerMemoryBytes(long brokerMemoryBytes) {
+        this.brokerMemoryBytes = brokerMemoryBytes;
+        return this;
+    }
+
     NodeLauncher getLauncher() {
         return launcher != null ? launcher : RunflatLauncher.findLauncher();
     }
 
-    Optional<String> findCpuList(Node node) {
-        return Optional.ofNullable(cpuLists.get(node.id()));
+    List<String> buildCommandPrefix(Node node) {
+        List<String> prefix = new ArrayList<>(commandPrefixes.getOrDefault(node.id(), List.of()));
+        if (isDetached && SystemCommands.isInstalled("setsid")) {
+            prefix.add("setsid");
+        }
+        String cpuList = cpuLists.get(node.id());
+        if (cpuList != null) {
+            prefix.addAll(List.of("taskset", "--cpu-list", cpuList));
+        }
+        return prefix;
     }
 
-    List<String> getJvmOptions(Node node) {
-        return jvmOptions.stream()
+    /** A node sizes itself to the machine, so each is told its share of this one. */
+    List<String> buildJvmOptions(Node node) {
+        List<String> options = new ArrayList<>();
+        options.add("-XX:MaxRAM=" + (node.isBroker() ? computeBrokerMemoryBytes() : MIN_NODE_MEMORY_BYTES));
+        if (!cpuLists.containsKey(node.id())) {
+            int coreShare = node.isBroker() ? Runtime.getRuntime().availableProcessors() / brokerCount : 2;
+            options.add("-XX:ActiveProcessorCount=" + Math.clamp(coreShare, 1, MAX_DEFAULT_CORE_COUNT));
+        }
+        jvmOptions.stream()
                 .filter(option -> option.selector().test(node))
-                .map(JvmOption::option)
-                .toList();
+                .forEach(option -> options.add(option.option()));
+        return options;
+    }
+
+    private long computeBrokerMemoryBytes() {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return brokerMemoryBytes > 0
+                ? brokerMemoryBytes
+                : Math.clamp(machineBytes / 2 / brokerCount, MIN_NODE_MEMORY_BYTES, MAX_DEFAULT_MEMORY_BYTES);
     }
 
     Map<String, String> buildProperties(ClusterLayout layout, Node node) {
-        Map<String, String> values = new TreeMap<>();
+        Map<String, String> values = new TreeMap<>(getLauncher().getProperties());
         values.put("process.roles", node.getRole());
         values.put("node.id", Integer.toString(node.id()));
         values.put("cluster.id", layout.clusterId());
@@ -134,7 +177,7 @@ public final class ClusterOptions {
         } else {
             values.put("listeners", "CONTROLLER://" + node.getAddress());
         }
-        if (layout.brokerCount() < DEFAULT_REPLICA_COUNT) {
+        if (node.isBroker() && layout.brokerCount() < DEFAULT_REPLICA_COUNT) {
             String replicaCount = Integer.toString(layout.brokerCount());
             values.put("default.replication.factor", replicaCount);
             values.put("offsets.topic.replication.factor", replicaCount);

@@ -2,7 +2,6 @@ package io.runflat.bench.cluster;
 
 import io.runflat.bench.BenchException;
 import io.runflat.bench.LocalFiles;
-import io.runflat.bench.SystemCommands;
 import io.runflat.bench.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -124,12 +123,8 @@ public final class LocalCluster implements AutoCloseable {
         NodeLauncher launcher = options.getLauncher();
         LocalFiles.createDirectories(node.getDiskDirectory());
         LocalFiles.writeProperties(node.getConfigFile(), options.buildProperties(layout, node));
-        ProcessBuilder builder = launcher.prepareProcess(layout, node, options.getJvmOptions(node));
-        List<String> command = new ArrayList<>();
-        if (options.isDetached && SystemCommands.isInstalled("setsid")) {
-            command.add("setsid");
-        }
-        options.findCpuList(node).ifPresent(cpuList -> command.addAll(List.of("taskset", "-c", cpuList)));
+        ProcessBuilder builder = launcher.prepareProcess(layout, node, options.buildJvmOptions(node));
+        List<String> command = options.buildCommandPrefix(node);
         command.addAll(builder.command());
         synchronized (this) {
             if (isClosed) {

@@ -6,5 +6,6 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Generate load, inject faults and check the history of any Kafka-protocol cluster.",
-        mixinStandardHelpOptions = true)
+        mixinStandardHelpOptions = true,
+        subcommands = {RunCommand.class, VerifyCommand.class, MergeCommand.class, CompareCommand.class})
 public final class BenchCommand {}

@@ -1,6 +1,7 @@
 package io.runflat.bench.command;
 
 import io.runflat.bench.BenchException;
+import io.runflat.bench.report.Verdict;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
@@ -10,6 +11,8 @@ import picocli.CommandLine.Spec;
 
 /** Base of the commands: adds {@code --help} and prints an expected failure as a message with exit code 1. */
 abstract class ConsoleCommand implements Callable<Integer> {
+    static final int VIOLATION_EXIT_CODE = 3;
+
     @Spec
     CommandSpec spec;
 
@@ -21,6 +24,10 @@ abstract class ConsoleCommand implements Callable<Integer> {
 
     /** Returns the exit code. */
     abstract int runCommand(PrintWriter out);
+
+    static int getExitCode(Verdict verdict) {
+        return verdict.hasPassed() ? ExitCode.OK : VIOLATION_EXIT_CODE;
+    }
 
     @Override
     public final Integer call() {

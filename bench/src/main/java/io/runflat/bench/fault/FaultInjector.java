@@ -1,0 +1,116 @@
+package io.runflat.bench.fault;
+
+import io.runflat.bench.Waits;
+import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.bench.latency.FaultWindow;
+import io.runflat.bench.load.ClusterControl.FaultContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+
+/** Applies faults and ends them. Thread-safe; a fault waits for an earlier one on the same node to end. */
+final class FaultInjector {
+    private final LocalCluster cluster;
+    private final DiskFaults disks;
+    private final FaultContext context;
+    private final Consumer<List<Integer>> nodeCheck;
+    private final Map<Integer, Lock> nodeLocks = new ConcurrentHashMap<>();
+
+    FaultInjector(LocalCluster cluster, DiskFaults disks, FaultContext context, Consumer<List<Integer>> nodeCheck) {
+        this.nodeCheck = nodeCheck;
+        this.cluster = cluster;
+        this.disks = disks;
+        this.context = context;
+    }
+
+    /** The fault's window lasts until its nodes are serving again. */
+    void applyFault(Fault fault) {
+        List<Lock> locks = fault.nodeIds().stream()
+                .sorted()
+                .map(nodeId -> nodeLocks.computeIfAbsent(nodeId, _ -> new ReentrantLock()))
+                .toList();
+        locks.forEach(Lock::lock);
+        try {
+            // A restart at the end of this fault must not hide an earlier crash.
+            nodeCheck.accept(fault.nodeIds());
+            List<Integer> brokerIds = cluster.getBrokerIds().stream()
+                    .filter(fault.nodeIds()::contains)
+                    .toList();
+            boolean affectsAllBrokers =
+                    brokerIds.size() == cluster.getBrokerIds().size();
+            FaultWindow window = context.windows()
+                    .openWindow(
+                            fault.label(),
+                            affectsAllBrokers ? List.of() : brokerIds,
+                            context.clock().getNowNs());
+            beginFault(fault);
+            if (fault.kind() != FaultKind.COLD_CACHE) {
+                Waits.sleepFor(fault.length());
+            }
+            endFault(fault);
+            window.closeWindow(context.clock().getNowNs());
+        } finally {
+            locks.forEach(Lock::unlock);
+        }
+    }
+
+    private void beginFault(Fault fault) {
+        List<Integer> nodeIds = fault.nodeIds();
+        switch (fault.kind()) {
+            case KILL, WIPE -> cluster.killNodes(nodeIds);
+            case STOP -> nodeIds.forEach(cluster::stopNode);
+            case PAUSE -> nodeIds.forEach(cluster::pauseNode);
+            case OLD_DISK -> {
+                cluster.killNodes(nodeIds);
+                nodeIds.forEach(cluster::saveDisk);
+                cluster.startNodes(nodeIds);
+            }
+            case POWER_LOSS -> {
+                cluster.killNodes(nodeIds);
+                beginDiskFault(fault);
+            }
+            case STALL, STALL_ALL, THROTTLE, IO_ERROR, FULL, COLD_CACHE -> beginDiskFault(fault);
+        }
+    }
+
+    private void endFault(Fault fault) {
+        List<Integer> nodeIds = fault.nodeIds();
+        switch (fault.kind()) {
+            case KILL, STOP -> cluster.startNodes(nodeIds);
+            case PAUSE -> nodeIds.forEach(cluster::resumeNode);
+            case WIPE -> {
+                nodeIds.forEach(cluster::wipeDisk);
+                cluster.startNodes(nodeIds);
+            }
+            case OLD_DISK -> {
+                cluster.killNodes(nodeIds);
+                nodeIds.forEach(cluster::restoreDisk);
+                cluster.startNodes(nodeIds);
+            }
+            case IO_ERROR, POWER_LOSS -> {
+                cluster.killNodes(nodeIds);
+                endDiskFault(fault);
+                cluster.startNodes(nodeIds);
+            }
+            case FULL -> {
+                endDiskFault(fault);
+                // A controller may exit when it cannot write its log. A broker must stay up.
+                cluster.startNodes(cluster.getControllerIds().stream()
+                        .filter(nodeIds::contains)
+                        .toList());
+            }
+            case STALL, STALL_ALL, THROTTLE, COLD_CACHE -> endDiskFault(fault);
+        }
+    }
+
+    private void beginDiskFault(Fault fault) {
+        fault.nodeIds().forEach(nodeId -> disks.beginFault(fault.kind(), nodeId, fault.bytesPerSecond()));
+    }
+
+    private void endDiskFault(Fault fault) {
+        fault.nodeIds().forEach(nodeId -> disks.endFault(fault.kind(), nodeId));
+    }
+}

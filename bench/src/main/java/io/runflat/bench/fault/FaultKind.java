@@ -1,0 +1,48 @@
+package io.runflat.bench.fault;
+
+import io.runflat.bench.BenchException;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The faults that a schedule can apply. Each ends with the node healthy and serving again. */
+public enum FaultKind {
+    KILL(false),
+    STOP(false),
+    PAUSE(false),
+    WIPE(false),
+    /** Copies the data directory, lets the node run on for the fault's length, and restores the copy. */
+    OLD_DISK(false),
+    /** Stalls writes. */
+    STALL(true),
+    /** Stalls reads and writes. */
+    STALL_ALL(true),
+    THROTTLE(true),
+    /** Ends with a restart, because a failed directory stays failed. */
+    IO_ERROR(true),
+    FULL(true),
+    POWER_LOSS(true),
+    /** Evicts the node's files from the page cache, once. */
+    COLD_CACHE(true);
+
+    private final boolean needsDiskSupport;
+
+    FaultKind(boolean needsDiskSupport) {
+        this.needsDiskSupport = needsDiskSupport;
+    }
+
+    static FaultKind parseKind(String name) {
+        return Arrays.stream(values())
+                .filter(kind -> kind.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new BenchException("Unknown fault '" + name + "'; expected one of "
+                        + Arrays.stream(values()).map(FaultKind::getName).toList()));
+    }
+
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    boolean isAvailable(DiskFaults disks) {
+        return !needsDiskSupport || disks.supportsFault(this);
+    }
+}

@@ -1,0 +1,118 @@
+package io.runflat.bench.history;
+
+import static io.runflat.bench.history.ViolationKind.DUPLICATE_RECORD;
+import static io.runflat.bench.history.ViolationKind.INVENTED_COMMIT;
+import static io.runflat.bench.history.ViolationKind.LOST_COMMIT;
+import static io.runflat.bench.history.ViolationKind.LOST_RECORD;
+import static io.runflat.bench.history.ViolationKind.OFFSET_GAP;
+import static io.runflat.bench.history.ViolationKind.REORDERED_RECORD;
+import static io.runflat.bench.history.ViolationKind.VANISHED_RECORD;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The checks that run once producers and groups have stopped. */
+public final class FinalChecks {
+    private final History history;
+    private final Violations violations;
+
+    public FinalChecks(History history) {
+        this.history = history;
+        this.violations = history.getViolations();
+    }
+
+    /** Checks that the log, as the broker now bounds it, holds every record that was acknowledged or read. */
+    public void checkLogBounds(int partition, long startOffset, long endOffset) {
+        long observedEnd = history.tables.get(partition).getEndOffset();
+        String bounds = " is outside the log's offsets [" + startOffset + ", " + endOffset + ")";
+        if (!history.getSettings().hasRetention()) {
+            reportMissing(partition, 0, Math.min(startOffset, observedEnd), bounds);
+        }
+        reportMissing(partition, endOffset, observedEnd, bounds);
+    }
+
+    /** Checks that retention explains the records that readers skipped. {@code startOffset} is read after they end. */
+    public void checkSkippedRecords(int partition, long startOffset) {
+        long assumedStart = history.assumedStartOffsets.get(partition);
+        if (assumedStart > startOffset) {
+            violations.addViolation(
+                    OFFSET_GAP, partition, assumedStart, "a reader skipped to here; the log starts at " + startOffset);
+        }
+    }
+
+    /** @param storedOffset the coordinator's offset, or 0 if it has none */
+    public void checkCommittedOffset(ReadProgress group, int partition, long storedOffset) {
+        if (storedOffset < group.getCommittedOffset(partition)) {
+            String description = group.name + " committed offset " + group.getCommittedOffset(partition);
+            violations.addViolation(LOST_COMMIT, partition, storedOffset, description);
+        } else if (storedOffset > group.getDeliveredEnd(partition)) {
+            String description = group.name + " read only to offset " + group.getDeliveredEnd(partition);
+            violations.addViolation(INVENTED_COMMIT, partition, storedOffset, description);
+        }
+    }
+
+    /**
+     * Checks order and uniqueness per producer, and returns the number of legal duplicates.
+     *
+     * <p>Without idempotence a record may be stored twice, and a request that the client gave up on may be appended
+     * after later ones, so order is required only among the acknowledged copies.
+     */
+    public long checkSequences(int partition) {
+        OffsetTable table = history.tables.get(partition);
+        List<SequenceScan> scans = Stream.generate(() -> new SequenceScan(partition))
+                .limit(history.getSettings().producerCount())
+                .toList();
+        long endOffset = table.getEndOffset();
+        for (long offset = 0; offset < endOffset; offset++) {
+            int entry = table.getEntry(offset);
+            if (entry != OffsetTable.UNOBSERVED) {
+                scans.get(OffsetTable.getProducer(entry)).checkEntry(offset, entry);
+            }
+        }
+        return scans.stream().mapToLong(scan -> scan.legalDuplicateCount).sum();
+    }
+
+    private void reportMissing(int partition, long fromOffset, long toOffset, String reason) {
+        OffsetTable table = history.tables.get(partition);
+        for (long offset = fromOffset; offset < toOffset; offset++) {
+            int entry = table.getEntry(offset);
+            if (entry != OffsetTable.UNOBSERVED) {
+                ViolationKind kind = OffsetTable.isAcknowledged(entry) ? LOST_RECORD : VANISHED_RECORD;
+                violations.addViolation(kind, partition, offset, OffsetTable.describeEntry(entry) + reason);
+            }
+        }
+    }
+
+    /** One producer's records in one partition, visited in offset order. */
+    private final class SequenceScan {
+        private final int partition;
+        private final boolean isIdempotent = history.getSettings().isIdempotent();
+        private final BitSet seenSequences = new BitSet();
+        private long highestOrderedSequence = -1;
+        private long legalDuplicateCount;
+
+        SequenceScan(int partition) {
+            this.partition = partition;
+        }
+
+        void checkEntry(long offset, int entry) {
+            int sequence = Math.toIntExact(OffsetTable.getSequence(entry, seenSequences.length()));
+            boolean isDuplicate = seenSequences.get(sequence);
+            seenSequences.set(sequence);
+            if (isDuplicate && isIdempotent) {
+                String description = OffsetTable.describeEntry(entry) + " is also at an earlier offset";
+                violations.addViolation(DUPLICATE_RECORD, partition, offset, description);
+                return;
+            }
+            legalDuplicateCount += isDuplicate ? 1 : 0;
+            if (isIdempotent || OffsetTable.isAcknowledged(entry)) {
+                if (sequence < highestOrderedSequence) {
+                    String description = OffsetTable.describeEntry(entry) + " follows record " + highestOrderedSequence;
+                    violations.addViolation(REORDERED_RECORD, partition, offset, description);
+                }
+                highestOrderedSequence = Math.max(highestOrderedSequence, sequence);
+            }
+        }
+    }
+}

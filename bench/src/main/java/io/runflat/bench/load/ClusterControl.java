@@ -1,0 +1,35 @@
+package io.runflat.bench.load;
+
+import io.runflat.bench.history.Violations;
+import io.runflat.bench.latency.FaultWindows;
+import io.runflat.bench.latency.RunClock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** What a run can do to a cluster other than as a client. The defaults suit a remote cluster. */
+public interface ClusterControl {
+    ClusterControl REMOTE = new ClusterControl() {};
+
+    /** The parts of a run that a fault schedule uses. */
+    record FaultContext(
+            RunClock clock,
+            FaultWindows windows,
+            Violations violations,
+            BooleanSupplier areAllReplicasInSync,
+            Duration timeout) {}
+
+    /** Returns the fault schedules, each to be run on its own thread. A schedule returns with its faults ended. */
+    default List<Runnable> createSchedules(FaultContext context) {
+        return List.of();
+    }
+
+    /** Returns the CPU time that all brokers have used so far. */
+    default Optional<Duration> readBrokerCpuTime() {
+        return Optional.empty();
+    }
+
+    /** Called after all faults have ended. */
+    default void checkNodes(Violations violations) {}
+}

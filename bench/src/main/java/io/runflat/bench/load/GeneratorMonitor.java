@@ -1,0 +1,69 @@
+package io.runflat.bench.load;
+
+import io.runflat.bench.report.Latency;
+import io.runflat.bench.report.ReportPrinter;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Looks for signs that the generator's own process limited the measured period. Create it when that period starts. */
+final class GeneratorMonitor {
+    private static final double MAX_UTILIZATION = 0.9;
+    private static final double MAX_SEND_DELAY_MS = 5;
+    private static final double MAX_SEND_DELAY_FRACTION = 0.2;
+
+    private final long startNs = System.nanoTime();
+    private final long processCpuNs = readProcessCpuNs();
+    private final Map<String, Long> threadCpuNs = readThreadCpuNs();
+
+    /** Call when the measured period ends, while the clients' threads still exist. */
+    List<String> findCpuLimits() {
+        double elapsedNs = (double) (System.nanoTime() - startNs);
+        List<String> limits = new ArrayList<>();
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        double usedCores = (readProcessCpuNs() - processCpuNs) / elapsedNs;
+        if (usedCores > MAX_UTILIZATION * coreCount) {
+            limits.add("it used " + Math.round(100 * usedCores / coreCount) + "% of its " + coreCount + " cores");
+        }
+        readThreadCpuNs().forEach((name, cpuNs) -> {
+            double utilization = (cpuNs - threadCpuNs.getOrDefault(name, 0L)) / elapsedNs;
+            if (utilization > MAX_UTILIZATION) {
+                limits.add("its thread '" + name + "' used " + Math.round(100 * utilization) + "% of a core");
+            }
+        });
+        return limits;
+    }
+
+    /** Late sends are the cluster's backpressure if a producer waited for buffer space; otherwise the generator's. */
+    static List<String> findSendLimits(Latency sendDelay, Latency acknowledgment, boolean hasWaitedForBuffers) {
+        boolean isLate =
+                sendDelay.p99Ms() > Math.max(MAX_SEND_DELAY_MS, MAX_SEND_DELAY_FRACTION * acknowledgment.p99Ms());
+        return isLate && !hasWaitedForBuffers
+                ? List.of("its sends were " + ReportPrinter.formatMillis(sendDelay.p99Ms()) + " ms late at p99")
+                : List.of();
+    }
+
+    private static long readProcessCpuNs() {
+        return ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toNanos();
+    }
+
+    private static Map<String, Long> readThreadCpuNs() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        Map<String, Long> cpuNs = new HashMap<>();
+        for (ThreadInfo thread : threads.getThreadInfo(threads.getAllThreadIds())) {
+            if (thread != null) {
+                cpuNs.put(thread.getThreadName(), threads.getThreadCpuTime(thread.getThreadId()));
+            }
+        }
+        return cpuNs;
+    }
+}

@@ -1,0 +1,143 @@
+package io.runflat.bench.load;
+
+import io.runflat.bench.BenchException;
+import io.runflat.bench.Tasks;
+import io.runflat.bench.Waits;
+import io.runflat.bench.history.History;
+import io.runflat.bench.latency.PartitionClass.Assignment;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.RetriableException;
+
+/** The admin requests of a run. Queries are repeated on retriable errors until the timeout. Thread-safe. */
+final class TopicAdmin implements AutoCloseable {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final Clients clients;
+    private final Admin admin;
+    private final String topic;
+    private final int partitionCount;
+
+    TopicAdmin(Clients clients, History.Settings settings) {
+        this.clients = clients;
+        this.admin = clients.createAdmin();
+        this.topic = settings.topic();
+        this.partitionCount = settings.partitionCount();
+    }
+
+    /** Returns once every partition has a leader that answers. */
+    void createTopic(LoadOptions options) {
+        int brokerCount = runQuery(
+                        "Connecting to " + clients.getBootstrapServers(),
+                        () -> admin.describeCluster().nodes())
+                .size();
+        short replicaCount = options.getReplicationFactor(brokerCount);
+        Map<String, String> config = new HashMap<>(options.topicProperties);
+        config.putIfAbsent("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
+        NewTopic newTopic = new NewTopic(topic, partitionCount, replicaCount).configs(config);
+        Tasks.waitForResult(
+                admin.createTopics(List.of(newTopic)).all(), clients.getTimeout(), "Creating topic " + topic);
+        fetchEndOffsets();
+    }
+
+    /** Returns the assignment, indexed by partition. A partition without a leader has leader ID -1. */
+    List<Assignment> fetchAssignments() {
+        return describeTopics(Set.of(topic)).stream()
+                .flatMap(description -> description.partitions().stream())
+                .sorted(Comparator.comparingInt(TopicPartitionInfo::partition))
+                .map(info -> new Assignment(
+                        Objects.requireNonNullElse(info.leader(), Node.noNode()).id(),
+                        info.replicas().stream().map(Node::id).toList()))
+                .toList();
+    }
+
+    /** Covers every topic, since the offsets topic needs its copies too. */
+    boolean areAllReplicasInSync() {
+        Set<String> topics = runQuery(
+                "Listing topics",
+                () -> admin.listTopics(new ListTopicsOptions().listInternal(true))
+                        .names());
+        return describeTopics(topics).stream()
+                .flatMap(description -> description.partitions().stream())
+                .allMatch(info -> info.leader() != null
+                        && info.isr().size() == info.replicas().size());
+    }
+
+    long[] fetchStartOffsets() {
+        return fetchOffsets(OffsetSpec.earliest());
+    }
+
+    long[] fetchEndOffsets() {
+        return fetchOffsets(OffsetSpec.latest());
+    }
+
+    /** A partition without a committed offset has 0. */
+    long[] fetchCommittedOffsets(String groupId) {
+        long[] offsets = new long[partitionCount];
+        runQuery(
+                        "Reading the offsets of group " + groupId,
+                        () -> admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
+                .forEach((partition, committed) -> {
+                    if (committed != null && partition.topic().equals(topic)) {
+                        offsets[partition.partition()] = committed.offset();
+                    }
+                });
+        return offsets;
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+
+    private long[] fetchOffsets(OffsetSpec spec) {
+        Map<TopicPartition, OffsetSpec> request = IntStream.range(0, partitionCount)
+                .boxed()
+                .collect(Collectors.toMap(partition -> new TopicPartition(topic, partition), _ -> spec));
+        long[] offsets = new long[partitionCount];
+        runQuery(
+                        "Listing the offsets of topic " + topic,
+                        () -> admin.listOffsets(request).all())
+                .forEach((partition, info) -> offsets[partition.partition()] = info.offset());
+        return offsets;
+    }
+
+    private Collection<TopicDescription> describeTopics(Set<String> topics) {
+        return runQuery(
+                        "Describing topics " + topics,
+                        () -> admin.describeTopics(topics).allTopicNames())
+                .values();
+    }
+
+    private <T> T runQuery(String description, Supplier<Future<T>> query) {
+        long deadlineNs = System.nanoTime() + clients.getTimeout().toNanos();
+        while (true) {
+            try {
+                return Tasks.waitForResult(query.get(), clients.getTimeout(), description);
+            } catch (BenchException e) {
+                if (!(e.getCause() instanceof RetriableException) || System.nanoTime() - deadlineNs >= 0) {
+                    throw e;
+                }
+                Waits.sleepFor(RETRY_DELAY);
+            }
+        }
+    }
+}

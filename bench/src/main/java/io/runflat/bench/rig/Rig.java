@@ -1,0 +1,196 @@
+package io.runflat.bench.rig;
+
+import io.runflat.bench.BenchException;
+import io.runflat.bench.LocalFiles;
+import io.runflat.bench.SystemCommands;
+import io.runflat.bench.Units;
+import io.runflat.bench.cluster.ClusterOptions;
+import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.bench.cluster.Node;
+import io.runflat.bench.cluster.NodeLauncher;
+import io.runflat.bench.cluster.RunflatLauncher;
+import io.runflat.bench.fault.DiskFaults;
+import io.runflat.bench.fault.InjectedDiskFaults;
+import io.runflat.bench.fault.LocalClusterControl;
+import io.runflat.bench.fault.Scenario;
+import io.runflat.bench.load.LoadOptions;
+import io.runflat.bench.load.LoadRun;
+import io.runflat.bench.report.ReportPrinter;
+import io.runflat.bench.report.RunReport;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Runs one scenario on a new local cluster, and leaves no process, mount or cgroup behind, also after Ctrl-C. */
+public final class Rig {
+    private static final long CONTROLLER_DISK_BYTES = Units.GIB;
+    private static final long MIN_BROKER_DISK_BYTES = 3 * Units.GIB;
+
+    /** Covers batch headers, indexes and brokers that hold more of the hot partitions than others. */
+    private static final double DISK_SIZE_FACTOR = 1.3;
+
+    private final RigOptions options;
+    private final Scenario scenario;
+    private final LoadOptions load;
+    private final ReportPrinter printer;
+    private final Cleanup cleanup;
+    private final LoopDiskFaults loopDisks = new LoopDiskFaults();
+    private volatile boolean keepsFiles;
+
+    private Rig(RigOptions options, Scenario scenario, ReportPrinter printer, Cleanup cleanup) {
+        this.options = options;
+        this.scenario = scenario;
+        this.load = scenario.getLoad();
+        this.printer = printer;
+        this.cleanup = cleanup;
+        this.keepsFiles = options.keepsFiles;
+    }
+
+    /** Prints progress and the report. */
+    public static RunReport runScenario(
+            RigOptions options, NodeLauncher launcher, Scenario scenario, ReportPrinter printer) {
+        scenario.getLoad().validateOptions();
+        Units.checkRange("--broker-cores", options.coresPerBroker, 1, 1024);
+        Units.checkRange("--broker-memory", options.brokerMemoryBytes, Units.GIB / 2, 4096 * Units.GIB);
+        if (options.hasLoopDisks && !SystemCommands.runCommand("id", "-u").equals("0")) {
+            throw new BenchException("Loop-mounted disks need root");
+        }
+        try (Cleanup cleanup = new Cleanup(printer::printLine)) {
+            return new Rig(options, scenario, printer, cleanup).runWithLauncher(launcher);
+        }
+    }
+
+    private RunReport runWithLauncher(NodeLauncher launcher) {
+        Path directory = cleanup.acquireResource(
+                () -> LocalFiles.createTemporaryDirectory(options.parentDirectory, "runflat-"), this::releaseDirectory);
+        ClusterOptions clusterOptions = createClusterOptions(directory, launcher);
+        LocalCluster cluster = LocalCluster.openCluster(clusterOptions);
+        DiskFaults disks = options.hasLoopDisks ? loopDisks : new InjectedDiskFaults(cluster);
+        LocalClusterControl control = new LocalClusterControl(cluster, disks, load, scenario.getFaults());
+        options.cpuList.ifPresent(cpuList -> pinProcesses(cpuList, cluster, clusterOptions));
+        if (options.hasLoopDisks) {
+            isolateNodes(cluster, clusterOptions);
+        }
+        cleanup.addAction(cluster::close);
+        if (options.hasLoopDisks) {
+            cluster.getNodes().forEach(node -> cleanup.addAction(() -> loopDisks.releaseDisk(node.id())));
+        }
+        try {
+            RunReport report = runOnCluster(cluster, control);
+            keepsFiles |= !report.verdict().hasPassed();
+            printer.printReport(report);
+            return report;
+        } catch (RuntimeException e) {
+            keepsFiles |= !cleanup.isClosed();
+            throw e;
+        }
+    }
+
+    private RunReport runOnCluster(LocalCluster cluster, LocalClusterControl control) {
+        printer.printLine("Starting " + options.controllerCount + " controllers and " + options.brokerCount
+                + " brokers in " + cluster.getDirectory());
+        cluster.startAllNodes();
+        long initialBytes = options.hasLoopDisks ? measureWrittenBytes(cluster) : 0;
+        RunReport report = new LoadRun(load, cluster.getBootstrapServers(), control, printer).runLoad();
+        if (!options.hasLoopDisks || !report.verdict().hasPassed()) {
+            return report;
+        }
+        double storedBytes = (double) report.traffic().acknowledgedCount()
+                * report.load().recordSize()
+                * load.getReplicationFactor(options.brokerCount);
+        return report.withDiskBytesPerStoredByte((measureWrittenBytes(cluster) - initialBytes) / storedBytes);
+    }
+
+    private ClusterOptions createClusterOptions(Path directory, NodeLauncher launcher) {
+        ClusterOptions clusterOptions = new ClusterOptions(directory)
+                .setLauncher(launcher)
+                .setBrokerCount(options.brokerCount)
+                .setControllerCount(options.controllerCount)
+                .setBasePort(options.basePort)
+                .setFaultInjection(!options.hasLoopDisks && scenario.getFaults().hasFaults());
+        if (options.hasLoopDisks) {
+            clusterOptions.setBrokerMemoryBytes(options.brokerMemoryBytes);
+        }
+        if (launcher instanceof RunflatLauncher) {
+            options.nodeProperties.forEach(clusterOptions::setProperty);
+            options.jvmOptions.forEach(option -> clusterOptions.addJvmOption(Node::isBroker, option));
+        }
+        return clusterOptions;
+    }
+
+    private void pinProcesses(String cpuList, LocalCluster cluster, ClusterOptions clusterOptions) {
+        CpuPlan plan = new CpuPlan(
+                CpuPlan.parseCpuList(cpuList), options.brokerCount, options.coresPerBroker, options.controllerCount);
+        List<Integer> brokerIds = cluster.getBrokerIds();
+        brokerIds.forEach(nodeId -> clusterOptions.setCpuList(nodeId, plan.getBrokerCpus(brokerIds.indexOf(nodeId))));
+        cluster.getControllerIds().forEach(nodeId -> clusterOptions.setCpuList(nodeId, plan.getControllerCpus()));
+        cleanup.acquireResource(CpuPlan::readAllowedCpuList, Rig::pinOwnProcess);
+        pinOwnProcess(plan.getGeneratorCpus());
+    }
+
+    private static void pinOwnProcess(String cpuList) {
+        Object[] command = {
+            "taskset",
+            "--all-tasks",
+            "--pid",
+            "--cpu-list",
+            cpuList,
+            ProcessHandle.current().pid()
+        };
+        try {
+            SystemCommands.runCommand(command);
+        } catch (BenchException e) {
+            // taskset fails if a thread exits between being listed and being pinned.
+            SystemCommands.runCommand(command);
+        }
+    }
+
+    private void isolateNodes(LocalCluster cluster, ClusterOptions clusterOptions) {
+        double replicaFraction = (double) load.getReplicationFactor(options.brokerCount) / options.brokerCount;
+        long brokerDiskBytes = options.diskBytes.orElse(
+                MIN_BROKER_DISK_BYTES + (long) (DISK_SIZE_FACTOR * replicaFraction * load.estimateProducedBytes()));
+        long requiredBytes = options.brokerCount * brokerDiskBytes + options.controllerCount * CONTROLLER_DISK_BYTES;
+        long freeBytes = cluster.getDirectory().toFile().getUsableSpace();
+        if (requiredBytes > freeBytes) {
+            throw new BenchException("The disk images need " + requiredBytes / Units.MIB + " MiB, but "
+                    + options.parentDirectory + " has " + freeBytes / Units.MIB
+                    + " MiB free. Shorten the run, or set --disk-size and a retention");
+        }
+        if (ControlGroup.findOwnGroup("memory").isEmpty()) {
+            printer.printLine(
+                    "Warning: there is no cgroup v1 memory controller, so the brokers' page cache is not limited");
+        }
+        for (Node node : cluster.getNodes()) {
+            long diskBytes = node.isBroker() ? brokerDiskBytes : CONTROLLER_DISK_BYTES;
+            loopDisks.addDisk(node.id(), LoopDisk.createDisk(node.getDiskDirectory(), diskBytes, cleanup));
+            String groupName = cluster.getDirectory().getFileName() + "-" + node.getName();
+            ControlGroup.createGroup(LoopDiskFaults.THROTTLE_CONTROLLER, groupName, cleanup)
+                    .ifPresent(group -> {
+                        loopDisks.addThrottleGroup(node.id(), group);
+                        clusterOptions.addCommandPrefix(node.id(), group.getCommandPrefix());
+                    });
+            if (node.isBroker()) {
+                ControlGroup.createGroup("memory", groupName, cleanup).ifPresent(group -> {
+                    group.writeSetting("memory.limit_in_bytes", Long.toString(options.brokerMemoryBytes));
+                    clusterOptions.addCommandPrefix(node.id(), group.getCommandPrefix());
+                });
+            }
+        }
+    }
+
+    /** Syncs first, so that buffered writes count too. */
+    private long measureWrittenBytes(LocalCluster cluster) {
+        List<LoopDisk> disks =
+                cluster.getBrokerIds().stream().map(loopDisks::getDisk).toList();
+        disks.forEach(LoopDisk::syncDisk);
+        return disks.stream().mapToLong(LoopDisk::readWrittenBytes).sum();
+    }
+
+    private void releaseDirectory(Path directory) {
+        if (keepsFiles) {
+            printer.printLine("The cluster is stopped. Its files are kept in " + directory);
+        } else {
+            LocalFiles.deleteTree(directory);
+            printer.printLine("The cluster is stopped and its files are deleted.");
+        }
+    }
+}

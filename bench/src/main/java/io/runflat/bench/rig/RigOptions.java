@@ -1,0 +1,94 @@
+package io.runflat.bench.rig;
+
+import io.runflat.bench.Units;
+import io.runflat.bench.Units.SizeConverter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that define the temporary cluster of a run. */
+public final class RigOptions {
+    @Option(names = "--brokers", paramLabel = "N", description = "Broker count (default: ${DEFAULT-VALUE}).")
+    int brokerCount = 3;
+
+    @Option(names = "--controllers", paramLabel = "N", description = "Controller count (default: ${DEFAULT-VALUE}).")
+    int controllerCount = 3;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "Where to create the cluster's temporary directory (default: ${DEFAULT-VALUE}).")
+    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--base-port", paramLabel = "P", description = "The cluster's first port (default: free ports).")
+    int basePort;
+
+    @Option(
+            names = "--keep-files",
+            description = "Keep the nodes' logs and data, except loop disks. A failed run always keeps them.")
+    boolean keepsFiles;
+
+    @Option(names = "--node-property", paramLabel = "KEY=VALUE", description = "Extra property for every Runflat node.")
+    Map<String, String> nodeProperties = new LinkedHashMap<>();
+
+    @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Extra JVM option for every Runflat broker.")
+    List<String> jvmOptions = new ArrayList<>();
+
+    @Option(
+            names = "--cpus",
+            paramLabel = "LIST",
+            description = "Pin brokers, then controllers, then the generator to these CPUs, such as 0-15.")
+    Optional<String> cpuList = Optional.empty();
+
+    @Option(
+            names = "--broker-cores",
+            paramLabel = "N",
+            description = "CPUs of each pinned broker (default: ${DEFAULT-VALUE}).")
+    int coresPerBroker = 2;
+
+    @Option(
+            names = "--loop-disks",
+            description = "Give each node its own loop-mounted ext4 image, with real disk faults. Needs root.")
+    boolean hasLoopDisks;
+
+    @Option(
+            names = "--broker-memory",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "With loop disks: each broker's memory, page cache included (default: 4GiB).")
+    long brokerMemoryBytes = 4 * Units.GIB;
+
+    @Option(
+            names = "--disk-size",
+            paramLabel = "SIZE",
+            converter = SizeConverter.class,
+            description = "Size of each broker's image (default: enough for the load).")
+    Optional<Long> diskBytes = Optional.empty();
+
+    /** Turns on what a comparison needs: loop disks, and pinning to all allowed CPUs unless a list was given. */
+    public void enableIsolation() {
+        hasLoopDisks = true;
+        cpuList = cpuList.or(() -> Optional.of(CpuPlan.readAllowedCpuList()));
+    }
+
+    public void setParentDirectory(Path parentDirectory) {
+        this.parentDirectory = parentDirectory;
+    }
+
+    public void addJvmOption(String option) {
+        jvmOptions.add(option);
+    }
+
+    public long getBrokerMemoryBytes() {
+        return brokerMemoryBytes;
+    }
+
+    public String describeRig() {
+        return brokerCount + " brokers of " + coresPerBroker + " cores and " + brokerMemoryBytes / Units.MIB + " MiB, "
+                + controllerCount + " controllers, CPUs " + cpuList.orElse("not pinned");
+    }
+}
