@@ -20,8 +20,12 @@ public sealed interface LogEntry {
     @WireTag(2)
     record SnapshotChunk(long snapshotOffset, int index, boolean last, List<GroupChange> changes) implements LogEntry {}
 
+    /**
+     * Takes effect only if it was appended in {@code leaderEpoch}, in which it was validated. An append can wait in a
+     * queue while the leadership moves away and back.
+     */
     @WireTag(3)
-    record Change(GroupChange change) implements LogEntry {}
+    record Change(int leaderEpoch, GroupChange change) implements LogEntry {}
 
     /** An entry that {@link GroupStore} applies. */
     sealed interface GroupChange {

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogReplayer {
     private static final Logger LOG = LoggerFactory.getLogger(LogReplayer.class);
-    private static final int MAX_BYTES_PER_STEP = 256 * 1024;
+    private static final int MAX_BYTES_PER_READ = 256 * 1024;
+    private static final int MAX_READS_PER_STEP = 4;
 
     public enum Progress {
         /** The store reflects every entry below the high watermark. */
@@ -63,7 +64,7 @@ public final class LogReplayer {
             CodeProbes.recordHit("groups.replay_restarted");
             restartReplay();
         }
-        if (nextOffset < partition.getHighWatermark()) {
+        for (int readCount = 0; readCount < MAX_READS_PER_STEP && nextOffset < partition.getHighWatermark(); readCount++) {
             ReadStatus status = readEntries();
             if (status != ReadStatus.OK) {
                 return status == ReadStatus.PENDING ? Progress.READ_PENDING : Progress.FAILED;
@@ -110,7 +111,7 @@ public final class LogReplayer {
 
     private ReadStatus readEntries() {
         try {
-            return partition.read(nextOffset, MAX_BYTES_PER_STEP, true, this::applyBatches);
+            return partition.read(nextOffset, MAX_BYTES_PER_READ, true, this::applyBatches);
         } catch (MalformedDataException exception) {
             if (reportedFailureOffset != nextOffset) {
                 reportedFailureOffset = nextOffset;
@@ -134,7 +135,9 @@ public final class LogReplayer {
             bytesSinceSnapshot += size;
             switch (entry) {
                 case Change change -> {
-                    if (!searchingSnapshot) {
+                    if (change.leaderEpoch() != RecordBatches.getLeaderEpoch(source, index)) {
+                        CodeProbes.recordHit("groups.outdated_change_ignored");
+                    } else if (!searchingSnapshot) {
                         store.applyChange(change.change());
                     }
                 }

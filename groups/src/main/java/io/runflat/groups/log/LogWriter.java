@@ -31,7 +31,11 @@ public final class LogWriter {
     }
 
     public void writeChange(GroupChange change, Consumer<GroupError> callback) {
-        writeEntry(new Change(change), MAX_CHANGE_BYTES, callback);
+        int leaderEpoch = partition.getInfo().leaderEpoch();
+        writeEntry(new Change(leaderEpoch, change), MAX_CHANGE_BYTES, error -> {
+            boolean sameEpoch = partition.getInfo().leaderEpoch() == leaderEpoch;
+            callback.accept(sameEpoch ? error : GroupError.NOT_COORDINATOR);
+        });
     }
 
     public void writeBarrier(Consumer<GroupError> callback) {

@@ -1,0 +1,59 @@
+package io.runflat.groups;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
+import io.runflat.replication.Shards;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A broker with one shard and one replica. */
+final class FakeShard implements Shard, Shards {
+    private final EventLoop loop;
+    private final Partition replica;
+    private final Supplier<ClusterImage> image;
+
+    FakeShard(EventLoop loop, Partition replica, Supplier<ClusterImage> image) {
+        this.loop = loop;
+        this.replica = replica;
+        this.image = image;
+    }
+
+    @Override
+    public int getIndex() {
+        return 0;
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    @Override
+    public List<Shard> getShards() {
+        return List.of(this);
+    }
+
+    @Override
+    public ClusterImage getImage() {
+        return image.get();
+    }
+
+    @Override
+    public Partition findPartition(PartitionId partitionId) {
+        return replica.getId().equals(partitionId) ? replica : null;
+    }
+
+    @Override
+    public List<Partition> getPartitions() {
+        return List.of(replica);
+    }
+
+    @Override
+    public void addReplicaListener(Consumer<Partition> listener) {
+        listener.accept(replica);
+    }
+}

@@ -1,0 +1,203 @@
+package io.runflat.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.GroupDescription;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupOffsets;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Shards;
+import io.runflat.testkit.SimulationScheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Three simulated brokers that share a {@link FakeLog}. Broker 0 leads at first. */
+public final class GroupCluster {
+    public static final String GROUP_ID = "billing";
+    public static final TopicId ORDERS = new TopicId(1, 1);
+    public static final TopicId AUDIT = new TopicId(2, 2);
+    static final PartitionId ORDERS_0 = new PartitionId(ORDERS, 0);
+    static final PartitionId ORDERS_1 = new PartitionId(ORDERS, 1);
+    static final PartitionId AUDIT_0 = new PartitionId(AUDIT, 0);
+    static final long RETENTION_MS = 100_000;
+    static final long CHECK_INTERVAL_MS = 10_000;
+    static final int INITIAL_DELAY_MS = 250;
+    static final int MAX_GROUP_SIZE = 3;
+    static final int SNAPSHOT_MIN_BYTES = 4_096;
+    private static final GroupConfig CONFIG = new GroupConfig(
+            1, 3, RETENTION_MS, CHECK_INTERVAL_MS, 5_000, 4_096, INITIAL_DELAY_MS, 6_000, 60_000, MAX_GROUP_SIZE, SNAPSHOT_MIN_BYTES);
+
+    final SimulationScheduler scheduler;
+    final FakeLog log;
+    final List<CreateTopicsRequest> creationRequests = new ArrayList<>();
+    Outcome creationOutcome = Outcome.SUCCESS;
+    boolean offsetsTopicExists = true;
+
+    private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
+    private final List<GroupCoordinators> brokers = new ArrayList<>();
+    private final List<Shards> shards = new ArrayList<>();
+
+    public GroupCluster(long seed) {
+        scheduler = new SimulationScheduler(seed);
+        log = new FakeLog(scheduler);
+        for (int count = 0; count < 3; count++) {
+            addBroker();
+        }
+    }
+
+    /** Starts a broker that has to load the log, and returns its ID. */
+    int addBroker() {
+        int brokerId = brokers.size();
+        EventLoop loop = scheduler.createProcess("broker-" + brokerId).createLoop("shard");
+        FakeReplica replica = new FakeReplica(brokerId, log, loop);
+        log.replicas.add(replica);
+        FakeShard shard = new FakeShard(loop, replica, this::createImage);
+        shards.add(shard);
+        brokers.add(GroupCoordinators.start(CONFIG, TopicDefaults.STANDARD, shard, new FakeController(), scheduler.createRandom()));
+        return brokerId;
+    }
+
+    public GroupCoordinators getBroker(int brokerId) {
+        return brokers.get(brokerId);
+    }
+
+    public Shards getShards(int brokerId) {
+        return shards.get(brokerId);
+    }
+
+    GroupCoordinators getLeader() {
+        return brokers.get(log.getInfo().leader());
+    }
+
+    /** Gives the topic a new ID. */
+    public void recreateTopic(String name) {
+        topicIds.put(name, TopicId.generate(scheduler.createRandom()));
+    }
+
+    /** Elects a leader whose marker does not commit. */
+    public void suspendCoordinator(int brokerId) {
+        log.suspendCommits();
+        log.electLeader(brokerId, 0);
+    }
+
+    /** The batches of the offsets topic, in order. */
+    public List<ByteBuffer> getBatches() {
+        return log.batches.stream().map(batch -> batch.nioBuffer()).toList();
+    }
+
+    void moveCoordinator(int brokerId) {
+        log.electLeader(brokerId, 0);
+        runForMs(10);
+    }
+
+    void runForMs(long durationMs) {
+        scheduler.runForMs(durationMs);
+    }
+
+    /** Fails if the callback runs twice. */
+    public static <T> CompletableFuture<T> startCall(Consumer<Consumer<T>> call) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        call.accept(result -> assertThat(future.complete(result)).as("first callback").isTrue());
+        return future;
+    }
+
+    public <T> T awaitResult(CompletableFuture<T> future) {
+        return scheduler.runUntilComplete(future);
+    }
+
+    <T> T runCall(Consumer<Consumer<T>> call) {
+        return awaitResult(startCall(call));
+    }
+
+    CompletableFuture<ItemErrors<PartitionId>> startCommit(CommitRequest request) {
+        return startCall(callback -> getLeader().commitOffsets(request, callback));
+    }
+
+    /** Commits as a client that is not a member. */
+    CompletableFuture<ItemErrors<PartitionId>> startCommit(PartitionId partitionId, long offset) {
+        return startCommit(createCommit(MemberIdentity.NONE, -1, partitionId, offset));
+    }
+
+    GroupError commitOffset(PartitionId partitionId, long offset) {
+        return awaitResult(startCommit(partitionId, offset)).getError(partitionId);
+    }
+
+    static CommitRequest createCommit(MemberIdentity member, int generation, PartitionId partitionId, long offset) {
+        return new CommitRequest(
+                GROUP_ID, member, generation, -1, new TreeMap<>(Map.of(partitionId, new CommittedOffset(offset, -1, ""))));
+    }
+
+    GroupOffsets fetchFromBroker(int brokerId) {
+        return runCall(callback -> getBroker(brokerId).fetchOffsets(GROUP_ID, callback));
+    }
+
+    /** Fails unless the leader returns the offsets. */
+    Map<PartitionId, Long> fetchOffsets() {
+        GroupOffsets result = fetchFromBroker(log.getInfo().leader());
+        assertThat(result.error()).isEqualTo(GroupError.NONE);
+        Map<PartitionId, Long> offsets = new TreeMap<>();
+        result.offsets().forEach((partitionId, offset) -> offsets.put(partitionId, offset.offset()));
+        return offsets;
+    }
+
+    GroupDescription describeGroup() {
+        return runCall(callback -> getLeader().describeGroup(GROUP_ID, callback));
+    }
+
+    GroupError deleteGroup() {
+        return runCall(callback -> getLeader().deleteGroup(GROUP_ID, callback));
+    }
+
+    private ClusterImage createImage() {
+        SortedMap<String, TopicInfo> topicsByName = new TreeMap<>();
+        topicIds.forEach((name, id) ->
+                topicsByName.put(name, new TopicInfo(id, name, TopicConfig.DEFAULT, Collections.nCopies(2, log.getInfo()))));
+        if (offsetsTopicExists) {
+            topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, log.getTopic());
+        }
+        SortedMap<TopicId, TopicInfo> topics = new TreeMap<>();
+        topicsByName.values().forEach(topic -> topics.put(topic.id(), topic));
+        SortedMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
+        for (int id = 0; id < brokers.size(); id++) {
+            Endpoint endpoint = new Endpoint("broker-" + id, 9092);
+            brokerInfos.put(id, new BrokerInfo(id, 1, null, Map.of("CLIENT", endpoint), endpoint, 1, List.of(), false, false));
+        }
+        return new ClusterImage(1, 1, brokerInfos, topics, topicsByName);
+    }
+
+    private final class FakeController implements ControllerChannel {
+        @Override
+        @SuppressWarnings("unchecked")
+        public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+            creationRequests.add((CreateTopicsRequest) request);
+            callbackLoop.scheduleMs(10, () -> {
+                offsetsTopicExists = creationOutcome.isSuccess();
+                callback.accept((R) new CreateTopicsRequest.Response(List.of(new CreateTopicsRequest.Result(creationOutcome, null))));
+            });
+        }
+    }
+}

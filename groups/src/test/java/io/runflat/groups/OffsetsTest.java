@@ -1,0 +1,190 @@
+package io.runflat.groups;
+
+import static io.runflat.groups.GroupCluster.AUDIT_0;
+import static io.runflat.groups.GroupCluster.CHECK_INTERVAL_MS;
+import static io.runflat.groups.GroupCluster.GROUP_ID;
+import static io.runflat.groups.GroupCluster.ORDERS_0;
+import static io.runflat.groups.GroupCluster.ORDERS_1;
+import static io.runflat.groups.GroupCluster.RETENTION_MS;
+import static io.runflat.groups.TestMember.completeRebalance;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.PartitionId;
+import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.MemberIdentity;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class OffsetsTest {
+    private final GroupCluster cluster = new GroupCluster(1);
+    private final TestMember member = new TestMember(cluster);
+
+    @Test
+    void createsGroupOnCommitByNonMember() {
+        assertThat(cluster.fetchOffsets()).isEmpty();
+        assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(GroupError.NONE);
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
+        assertThat(listGroups(0)).containsExactly(new GroupListing.Entry(GROUP_ID, "", GroupState.EMPTY));
+        assertThat(listGroups(1)).isEmpty();
+    }
+
+    @Test
+    void refusesNonMemberWhileGroupHasMembers() {
+        completeRebalance(member);
+        assertThat(cluster.commitOffset(ORDERS_0, 5)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        member.leaveGroup();
+        assertThat(cluster.commitOffset(ORDERS_0, 6)).isEqualTo(GroupError.NONE);
+        assertThat(member.commitOffset(ORDERS_0, 7)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 6L));
+    }
+
+    @Test
+    void checksGenerationAndRebalancePhase() {
+        member.generation = 1;
+        assertThat(member.commitOffset(ORDERS_0, 1)).isEqualTo(GroupError.ILLEGAL_GENERATION);
+        completeRebalance(member);
+        var join = new TestMember(cluster).startJoin();
+        assertThat(member.commitOffset(ORDERS_0, 2)).isEqualTo(GroupError.NONE);
+
+        member.joinGroup();
+        cluster.awaitResult(join);
+        assertThat(member.commitOffset(ORDERS_0, 3)).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        member.syncGroup();
+        member.generation--;
+        assertThat(member.commitOffset(ORDERS_0, 4)).isEqualTo(GroupError.ILLEGAL_GENERATION);
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 2L));
+    }
+
+    @Test
+    void renewsSessionOnCommit() {
+        completeRebalance(member);
+        for (int count = 0; count < 3; count++) {
+            cluster.runForMs(TestMember.SESSION_TIMEOUT_MS - 1_000);
+            assertThat(member.commitOffset(ORDERS_0, count)).isEqualTo(GroupError.NONE);
+        }
+    }
+
+    @Test
+    void refusesOnlyPartitionWithOversizedMetadata() {
+        CommittedOffset largest = new CommittedOffset(1, 7, "é".repeat(2_048));
+        CommittedOffset oversized = new CommittedOffset(1, 7, "é".repeat(2_049));
+        ItemErrors<PartitionId> errors = commitOffsets(-1, Map.of(ORDERS_0, largest, ORDERS_1, oversized));
+        assertThat(errors).isEqualTo(new ItemErrors<>(GroupError.NONE, Map.of(ORDERS_1, GroupError.OFFSET_METADATA_TOO_LARGE)));
+        assertThat(cluster.fetchFromBroker(0).offsets()).isEqualTo(Map.of(ORDERS_0, largest));
+    }
+
+    @Test
+    void deletesOnlyEmptyGroup() {
+        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.GROUP_ID_NOT_FOUND);
+        completeRebalance(member);
+        member.commitOffset(ORDERS_0, 5);
+        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.NON_EMPTY_GROUP);
+        member.leaveGroup();
+        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+        assertThat(listGroups(0)).isEmpty();
+    }
+
+    @Test
+    void deletesOnlyOffsetsOfUnsubscribedTopics() {
+        assertThat(deleteOffsets().error()).isEqualTo(GroupError.GROUP_ID_NOT_FOUND);
+        completeRebalance(member);
+        member.commitOffset(ORDERS_0, 5);
+        member.commitOffset(AUDIT_0, 6);
+        assertThat(deleteOffsets().refusedItems()).isEqualTo(Map.of(ORDERS_0, GroupError.GROUP_SUBSCRIBED_TO_TOPIC));
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
+    }
+
+    @Test
+    void protectsAllOffsetsIfSubscriptionIsMalformed() {
+        member.metadata = new byte[] {0, 0, 0, 0, 0, 9, -1, -1};
+        completeRebalance(member);
+        assertThat(deleteOffsets().refusedItems()).containsOnlyKeys(ORDERS_0, AUDIT_0);
+    }
+
+    @Test
+    void refusesOffsetDeletionForActiveGroupOfOtherProtocolType() {
+        member.protocolType = "connect";
+        completeRebalance(member);
+        assertThat(deleteOffsets().error()).isEqualTo(GroupError.NON_EMPTY_GROUP);
+    }
+
+    @Test
+    void expiresOffsetsOfNonMembersByCommitTime() {
+        cluster.commitOffset(ORDERS_0, 5);
+        cluster.runForMs(RETENTION_MS / 2);
+        cluster.commitOffset(ORDERS_1, 6);
+        cluster.runForMs(RETENTION_MS / 2 + 2 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_1);
+        cluster.runForMs(RETENTION_MS / 2);
+        assertThat(listGroups(0)).isEmpty();
+    }
+
+    @Test
+    void retainsSubscribedOffsetsUntilGroupHasBeenEmptyForRetentionTime() {
+        completeRebalance(member);
+        member.commitOffset(ORDERS_0, 5);
+        member.commitOffset(AUDIT_0, 6);
+        member.sendHeartbeatsForMs(2 * RETENTION_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
+
+        member.leaveGroup();
+        cluster.runForMs(RETENTION_MS - 1_000);
+        cluster.moveCoordinator(1);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
+        cluster.runForMs(CHECK_INTERVAL_MS + 1_000);
+        assertThat(listGroups(1)).isEmpty();
+    }
+
+    @Test
+    void appliesRetentionTimeOfRequest() {
+        commitOffsets(1_000, Map.of(ORDERS_0, new CommittedOffset(1, -1, "")));
+        cluster.runForMs(CHECK_INTERVAL_MS + 100);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
+    @Test
+    void retainsOffsetWhoseCommitIsInFlightDuringExpiration() {
+        cluster.commitOffset(ORDERS_0, 5);
+        cluster.log.suspendCommits();
+        cluster.runForMs(RETENTION_MS - 1_000);
+        var commit = cluster.startCommit(ORDERS_0, 6);
+        cluster.runForMs(2 * CHECK_INTERVAL_MS);
+        assertThat(cluster.log.batches).as("two commits and an expiration").hasSizeGreaterThan(2);
+
+        cluster.log.resumeCommits();
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 6L));
+    }
+
+    @Test
+    void removesOffsetsOfDeletedTopic() {
+        completeRebalance(member);
+        member.commitOffset(ORDERS_0, 5);
+        cluster.recreateTopic("orders");
+        member.sendHeartbeatsForMs(CHECK_INTERVAL_MS + 1_000);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
+    private ItemErrors<PartitionId> commitOffsets(long retentionMs, Map<PartitionId, CommittedOffset> offsets) {
+        return cluster.awaitResult(
+                cluster.startCommit(new CommitRequest(GROUP_ID, MemberIdentity.NONE, -1, retentionMs, new TreeMap<>(offsets))));
+    }
+
+    private ItemErrors<PartitionId> deleteOffsets() {
+        return cluster.runCall(callback -> cluster.getLeader().deleteOffsets(GROUP_ID, List.of(ORDERS_0, AUDIT_0), callback));
+    }
+
+    private List<GroupListing.Entry> listGroups(int brokerId) {
+        GroupListing listing = cluster.runCall(cluster.getBroker(brokerId)::listGroups);
+        assertThat(listing.error()).isEqualTo(GroupError.NONE);
+        return listing.groups();
+    }
+}

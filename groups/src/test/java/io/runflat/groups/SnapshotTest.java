@@ -1,0 +1,160 @@
+package io.runflat.groups;
+
+import static io.runflat.groups.GroupCluster.GROUP_ID;
+import static io.runflat.groups.GroupCluster.ORDERS;
+import static io.runflat.groups.GroupCluster.ORDERS_0;
+import static io.runflat.groups.GroupCluster.ORDERS_1;
+import static io.runflat.groups.GroupCluster.SNAPSHOT_MIN_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.PartitionId;
+import io.runflat.groups.model.CommitRequest;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.replication.PartitionError;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotTest {
+    private static final int LARGE_OFFSET_COUNT = 400;
+
+    private final GroupCluster cluster = new GroupCluster(1);
+    private final FakeLog log = cluster.log;
+
+    @Test
+    void boundsLogAndRestoresMembersAndOffsets() {
+        TestMember member = new TestMember(cluster);
+        TestMember.completeRebalance(member);
+        member.commitOffset(ORDERS_1, 7);
+        for (int offset = 1; offset <= 1_000; offset++) {
+            member.commitOffset(ORDERS_0, offset);
+            int retainedBytes = log.batches.stream().skip(log.startOffset).mapToInt(ByteBuf::readableBytes).sum();
+            assertThat(retainedBytes).isLessThan(2 * SNAPSHOT_MIN_BYTES);
+        }
+        moveToNewBroker();
+        assertThat(member.sendHeartbeat()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 1_000L, ORDERS_1, 7L));
+    }
+
+    @Test
+    void reloadsFollowerWhenLogStartPassesItsAppliedOffset() {
+        cluster.commitOffset(ORDERS_1, 7);
+        cluster.runForMs(10);
+        log.replicas.get(1).frozen = true;
+        assertThat(cluster.deleteGroup()).isEqualTo(GroupError.NONE);
+        commitUntilTrimmed();
+
+        log.replicas.get(1).frozen = false;
+        cluster.moveCoordinator(1);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
+    }
+
+    @Test
+    void preservesWritesThatAreConcurrentWithSnapshot() {
+        startLargeSnapshot();
+        var commit = cluster.startCommit(new PartitionId(ORDERS, LARGE_OFFSET_COUNT - 1), 2);
+        PartitionId deleted = new PartitionId(ORDERS, LARGE_OFFSET_COUNT - 2);
+        ItemErrors<PartitionId> deletion = cluster.runCall(callback -> {
+            cluster.getLeader().deleteOffsets(GROUP_ID, List.of(deleted), callback);
+            log.resumeCommits();
+        });
+        assertThat(deletion.error()).isEqualTo(GroupError.NONE);
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.NONE);
+        assertThat(log.startOffset).isZero();
+        cluster.scheduler.runUntil(() -> log.startOffset > 0, 1_000);
+
+        moveToNewBroker();
+        assertThat(cluster.fetchOffsets())
+                .hasSize(LARGE_OFFSET_COUNT - 1)
+                .containsEntry(new PartitionId(ORDERS, LARGE_OFFSET_COUNT - 1), 2L)
+                .doesNotContainKey(deleted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void survivesLeaderChangeBetweenChunks(int committedChunkCount) {
+        startLargeSnapshot();
+        for (int count = 0; count < committedChunkCount; count++) {
+            log.commitAll();
+            cluster.runForMs(5);
+        }
+        assertThat(log.startOffset).isZero();
+        log.electLeader(1, 0);
+        log.resumeCommits();
+        cluster.scheduler.runUntil(() -> log.startOffset > 0, 1_000);
+
+        moveToNewBroker();
+        assertThat(cluster.fetchOffsets()).hasSize(LARGE_OFFSET_COUNT);
+    }
+
+    @Test
+    void retriesSnapshotAfterFailedChunk() {
+        startLargeSnapshot();
+        log.appendError = PartitionError.STORAGE_ERROR;
+        log.resumeCommits();
+        cluster.runForMs(100);
+        assertThat(log.startOffset).isZero();
+        log.appendError = PartitionError.NONE;
+        cluster.scheduler.runUntil(() -> log.startOffset > 0, 2_000);
+
+        moveToNewBroker();
+        assertThat(cluster.fetchOffsets()).hasSize(LARGE_OFFSET_COUNT);
+    }
+
+    @Test
+    void finishesTrimOfPreviousLeader() {
+        log.trimError = PartitionError.NOT_LEADER_OR_FOLLOWER;
+        startLargeSnapshot();
+        log.resumeCommits();
+        cluster.runForMs(100);
+        int batchCount = log.batches.size();
+        log.trimError = PartitionError.NONE;
+
+        cluster.moveCoordinator(1);
+        assertThat(log.startOffset).isEqualTo(1);
+        assertThat(log.batches).hasSize(batchCount);
+    }
+
+    @Test
+    void continuesWithRemainingLogWhenForcedElectionLosesSnapshot() {
+        cluster.commitOffset(ORDERS_1, 7);
+        commitUntilTrimmed();
+        log.forceElection(1, log.startOffset);
+        cluster.runForMs(10);
+        assertThat(cluster.commitOffset(ORDERS_0, 9)).isEqualTo(GroupError.NONE);
+
+        moveToNewBroker();
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 9L));
+    }
+
+    /** Returns with the first of several chunks appended and uncommitted. */
+    private void startLargeSnapshot() {
+        SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
+        for (int index = 0; index < LARGE_OFFSET_COUNT; index++) {
+            offsets.put(new PartitionId(ORDERS, index), new CommittedOffset(1, -1, "m".repeat(4_096)));
+        }
+        cluster.awaitResult(cluster.startCommit(new CommitRequest(GROUP_ID, MemberIdentity.NONE, -1, -1, offsets)));
+        log.suspendCommits();
+        cluster.runForMs(10);
+        assertThat(log.batches).hasSize(2);
+    }
+
+    private void commitUntilTrimmed() {
+        for (int offset = 0; offset < 200; offset++) {
+            cluster.commitOffset(ORDERS_0, offset);
+        }
+        assertThat(log.startOffset).isPositive();
+    }
+
+    private void moveToNewBroker() {
+        cluster.moveCoordinator(cluster.addBroker());
+    }
+}

@@ -1,0 +1,43 @@
+package io.runflat.groups.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupProtocol;
+import io.runflat.groups.model.MemberIdentity;
+import io.runflat.groups.model.MemberProfile;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EntryBatchesTest {
+    /** Existing logs hold this format, so it may only be extended. */
+    private static final String VERSION_1_BATCH = "GOLDEN";
+
+    @Test
+    void preservesFormatOfEveryChange() {
+        PartitionId partitionId = new PartitionId(new TopicId(1, 2), 3);
+        MemberProfile profile = new MemberProfile("c", "h", 4, 5, List.of(new GroupProtocol("p", new byte[] {6})));
+        var member = new LogEntry.StoredMember(new MemberIdentity("m", "i"), profile, new byte[] {7});
+        var offset = new LogEntry.StoredOffset(partitionId, new CommittedOffset(8, 9, "d"), 10, 11);
+        LogEntry entry = new LogEntry.SnapshotChunk(
+                12,
+                13,
+                true,
+                List.of(
+                        new LogEntry.Membership("g", 14, "t", "p", "m", List.of(member), 15),
+                        new LogEntry.StaticMemberBinding("g", "i", "n"),
+                        new LogEntry.OffsetCommit("g", List.of(offset)),
+                        new LogEntry.OffsetDeletion("g", List.of(partitionId)),
+                        new LogEntry.Expiration("g", List.of(new LogEntry.ExpiredOffset(partitionId, 16))),
+                        new LogEntry.GroupDeletion("g")));
+
+        assertThat(ByteBufUtil.hexDump(EntryBatches.encodeBatch(entry, 17))).isEqualTo(VERSION_1_BATCH);
+        assertThat(EntryBatches.decodeBatch(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(VERSION_1_BATCH)), 0))
+                .usingRecursiveComparison()
+                .isEqualTo(entry);
+    }
+}
