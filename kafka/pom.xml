@@ -18,6 +18,13 @@
       <artifactId>runflat-groups</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.runflat</groupId>
+      <artifactId>runflat-groups</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>

@@ -42,7 +42,18 @@ final class FakeLog {
 
     PartitionInfo getInfo() {
         return new PartitionInfo(
-                List.of(), List.of(), List.of(), List.of(), leader, leaderEpoch, leaderEpoch, 2, 2, -1, false, forcedElectionEpoch);
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                leader,
+                leaderEpoch,
+                leaderEpoch,
+                2,
+                2,
+                -1,
+                false,
+                forcedElectionEpoch);
     }
 
     TopicInfo getTopic() {
@@ -97,7 +108,8 @@ final class FakeLog {
         leader = brokerId;
         leaderEpoch++;
         markerCommitted = false;
-        batches.subList((int) Math.min(batches.size(), highWatermark + retainedCount), batches.size()).clear();
+        batches.subList((int) Math.min(batches.size(), highWatermark + retainedCount), batches.size())
+                .clear();
         updateReplicas();
         completeAppends(PartitionError.NOT_LEADER_OR_FOLLOWER);
         scheduleCommit();

@@ -49,7 +49,17 @@ public final class GroupCluster {
     static final int MAX_GROUP_SIZE = 3;
     static final int SNAPSHOT_MIN_BYTES = 4_096;
     private static final GroupConfig CONFIG = new GroupConfig(
-            1, 3, RETENTION_MS, CHECK_INTERVAL_MS, 5_000, 4_096, INITIAL_DELAY_MS, 6_000, 60_000, MAX_GROUP_SIZE, SNAPSHOT_MIN_BYTES);
+            1,
+            3,
+            RETENTION_MS,
+            CHECK_INTERVAL_MS,
+            5_000,
+            4_096,
+            INITIAL_DELAY_MS,
+            6_000,
+            60_000,
+            MAX_GROUP_SIZE,
+            SNAPSHOT_MIN_BYTES);
 
     final SimulationScheduler scheduler;
     final FakeLog log;
@@ -77,7 +87,8 @@ public final class GroupCluster {
         log.replicas.add(replica);
         FakeShard shard = new FakeShard(loop, replica, this::createImage);
         shards.add(shard);
-        brokers.add(GroupCoordinators.start(CONFIG, TopicDefaults.STANDARD, shard, new FakeController(), scheduler.createRandom()));
+        brokers.add(GroupCoordinators.start(
+                CONFIG, TopicDefaults.STANDARD, shard, new FakeController(), scheduler.createRandom()));
         return brokerId;
     }
 
@@ -121,7 +132,8 @@ public final class GroupCluster {
     /** Fails if the callback runs twice. */
     public static <T> CompletableFuture<T> startCall(Consumer<Consumer<T>> call) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        call.accept(result -> assertThat(future.complete(result)).as("first callback").isTrue());
+        call.accept(result ->
+                assertThat(future.complete(result)).as("first callback").isTrue());
         return future;
     }
 
@@ -148,7 +160,11 @@ public final class GroupCluster {
 
     static CommitRequest createCommit(MemberIdentity member, int generation, PartitionId partitionId, long offset) {
         return new CommitRequest(
-                GROUP_ID, member, generation, -1, new TreeMap<>(Map.of(partitionId, new CommittedOffset(offset, -1, ""))));
+                GROUP_ID,
+                member,
+                generation,
+                -1,
+                new TreeMap<>(Map.of(partitionId, new CommittedOffset(offset, -1, ""))));
     }
 
     GroupOffsets fetchFromBroker(int brokerId) {
@@ -174,8 +190,8 @@ public final class GroupCluster {
 
     private ClusterImage createImage() {
         SortedMap<String, TopicInfo> topicsByName = new TreeMap<>();
-        topicIds.forEach((name, id) ->
-                topicsByName.put(name, new TopicInfo(id, name, TopicConfig.DEFAULT, Collections.nCopies(2, log.getInfo()))));
+        topicIds.forEach((name, id) -> topicsByName.put(
+                name, new TopicInfo(id, name, TopicConfig.DEFAULT, Collections.nCopies(2, log.getInfo()))));
         if (offsetsTopicExists) {
             topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, log.getTopic());
         }
@@ -184,7 +200,8 @@ public final class GroupCluster {
         SortedMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
         for (int id = 0; id < brokers.size(); id++) {
             Endpoint endpoint = new Endpoint("broker-" + id, 9092);
-            brokerInfos.put(id, new BrokerInfo(id, 1, null, Map.of("CLIENT", endpoint), endpoint, 1, List.of(), false, false));
+            brokerInfos.put(
+                    id, new BrokerInfo(id, 1, null, Map.of("CLIENT", endpoint), endpoint, 1, List.of(), false, false));
         }
         return new ClusterImage(1, 1, brokerInfos, topics, topicsByName);
     }
@@ -192,11 +209,13 @@ public final class GroupCluster {
     private final class FakeController implements ControllerChannel {
         @Override
         @SuppressWarnings("unchecked")
-        public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+        public <R> void send(
+                ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
             creationRequests.add((CreateTopicsRequest) request);
             callbackLoop.scheduleMs(10, () -> {
                 offsetsTopicExists = creationOutcome.isSuccess();
-                callback.accept((R) new CreateTopicsRequest.Response(List.of(new CreateTopicsRequest.Result(creationOutcome, null))));
+                callback.accept((R) new CreateTopicsRequest.Response(
+                        List.of(new CreateTopicsRequest.Result(creationOutcome, null))));
             });
         }
     }

@@ -76,7 +76,8 @@ class OffsetsTest {
         CommittedOffset largest = new CommittedOffset(1, 7, "é".repeat(2_048));
         CommittedOffset oversized = new CommittedOffset(1, 7, "é".repeat(2_049));
         ItemErrors<PartitionId> errors = commitOffsets(-1, Map.of(ORDERS_0, largest, ORDERS_1, oversized));
-        assertThat(errors).isEqualTo(new ItemErrors<>(GroupError.NONE, Map.of(ORDERS_1, GroupError.OFFSET_METADATA_TOO_LARGE)));
+        assertThat(errors)
+                .isEqualTo(new ItemErrors<>(GroupError.NONE, Map.of(ORDERS_1, GroupError.OFFSET_METADATA_TOO_LARGE)));
         assertThat(cluster.fetchFromBroker(0).offsets()).isEqualTo(Map.of(ORDERS_0, largest));
     }
 
@@ -174,12 +175,13 @@ class OffsetsTest {
     }
 
     private ItemErrors<PartitionId> commitOffsets(long retentionMs, Map<PartitionId, CommittedOffset> offsets) {
-        return cluster.awaitResult(
-                cluster.startCommit(new CommitRequest(GROUP_ID, MemberIdentity.NONE, -1, retentionMs, new TreeMap<>(offsets))));
+        return cluster.awaitResult(cluster.startCommit(
+                new CommitRequest(GROUP_ID, MemberIdentity.NONE, -1, retentionMs, new TreeMap<>(offsets))));
     }
 
     private ItemErrors<PartitionId> deleteOffsets() {
-        return cluster.runCall(callback -> cluster.getLeader().deleteOffsets(GROUP_ID, List.of(ORDERS_0, AUDIT_0), callback));
+        return cluster.runCall(
+                callback -> cluster.getLeader().deleteOffsets(GROUP_ID, List.of(ORDERS_0, AUDIT_0), callback));
     }
 
     private List<GroupListing.Entry> listGroups(int brokerId) {

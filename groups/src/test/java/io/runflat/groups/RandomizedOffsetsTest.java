@@ -62,12 +62,13 @@ class RandomizedOffsetsTest {
 
     private void commitOffset(PartitionId partitionId, long offset) {
         unansweredCount++;
-        cluster.getLeader().commitOffsets(GroupCluster.createCommit(MemberIdentity.NONE, -1, partitionId, offset), errors -> {
-            unansweredCount--;
-            if (errors.error() == GroupError.NONE) {
-                observedOffsets.merge(partitionId, offset, Math::max);
-            }
-        });
+        cluster.getLeader()
+                .commitOffsets(GroupCluster.createCommit(MemberIdentity.NONE, -1, partitionId, offset), errors -> {
+                    unansweredCount--;
+                    if (errors.error() == GroupError.NONE) {
+                        observedOffsets.merge(partitionId, offset, Math::max);
+                    }
+                });
     }
 
     private void fetchOffsets(int brokerId) {
@@ -87,7 +88,8 @@ class RandomizedOffsetsTest {
             assertThat(result.offsets()).containsKey(partitionId);
             assertThat(result.offsets().get(partitionId).offset()).isGreaterThanOrEqualTo(minimum);
         });
-        result.offsets().forEach((partitionId, offset) -> observedOffsets.merge(partitionId, offset.offset(), Math::max));
+        result.offsets()
+                .forEach((partitionId, offset) -> observedOffsets.merge(partitionId, offset.offset(), Math::max));
     }
 
     private void injectFault() {

@@ -43,7 +43,9 @@ class RebalanceTest {
         TestMember sameSeed = new TestMember(new GroupCluster(1));
         first.clientId = "x".repeat(Short.MAX_VALUE);
         sameSeed.clientId = first.clientId;
-        assertThat(first.joinGroup().memberId()).isEqualTo(sameSeed.joinGroup().memberId()).hasSizeLessThan(300);
+        assertThat(first.joinGroup().memberId())
+                .isEqualTo(sameSeed.joinGroup().memberId())
+                .hasSizeLessThan(300);
     }
 
     @Test
@@ -92,7 +94,9 @@ class RebalanceTest {
         assertThat(leaderSync).isNotDone();
 
         cluster.log.resumeCommits();
-        assertThat(cluster.awaitResult(followerSync).assignment()).asString(UTF_8).isEqualTo(first.memberId);
+        assertThat(cluster.awaitResult(followerSync).assignment())
+                .asString(UTF_8)
+                .isEqualTo(first.memberId);
         assertThat(cluster.awaitResult(leaderSync).assignment()).asString(UTF_8).isEqualTo(second.memberId);
     }
 
@@ -133,7 +137,8 @@ class RebalanceTest {
     void removesMemberAfterRebalanceTimeoutAndKeepsWaitingMember() {
         completeRebalance(first, second);
         var join = first.startJoin();
-        assertThat(second.sendHeartbeatsForMs(REBALANCE_TIMEOUT_MS - 1_000)).isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
+        assertThat(second.sendHeartbeatsForMs(REBALANCE_TIMEOUT_MS - 1_000))
+                .isEqualTo(GroupError.REBALANCE_IN_PROGRESS);
         assertThat(join).isNotDone();
         assertThat(second.sendHeartbeatsForMs(2_000)).isEqualTo(GroupError.UNKNOWN_MEMBER_ID);
         assertThat(join.join().members()).hasSize(1);
@@ -220,8 +225,8 @@ class RebalanceTest {
     void removesBatchOfMembersInOneRebalance() {
         completeRebalance(first, second, third);
         MemberIdentity unknown = new MemberIdentity("unknown", null);
-        ItemErrors<MemberIdentity> errors = cluster.runCall(callback ->
-                cluster.getLeader().leaveGroup(GROUP_ID, List.of(first.getIdentity(), unknown, second.getIdentity()), callback));
+        ItemErrors<MemberIdentity> errors = cluster.runCall(callback -> cluster.getLeader()
+                .leaveGroup(GROUP_ID, List.of(first.getIdentity(), unknown, second.getIdentity()), callback));
         assertThat(errors.refusedItems()).containsOnlyKeys(unknown);
         assertThat(third.joinGroup().generation()).isEqualTo(2);
         assertThat(third.lastJoin.members()).hasSize(1);

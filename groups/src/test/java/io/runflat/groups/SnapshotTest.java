@@ -36,7 +36,10 @@ class SnapshotTest {
         member.commitOffset(ORDERS_1, 7);
         for (int offset = 1; offset <= 1_000; offset++) {
             member.commitOffset(ORDERS_0, offset);
-            int retainedBytes = log.batches.stream().skip(log.startOffset).mapToInt(ByteBuf::readableBytes).sum();
+            int retainedBytes = log.batches.stream()
+                    .skip(log.startOffset)
+                    .mapToInt(ByteBuf::readableBytes)
+                    .sum();
             assertThat(retainedBytes).isLessThan(2 * SNAPSHOT_MIN_BYTES);
         }
         moveToNewBroker();

@@ -53,7 +53,12 @@ final class TestMember {
 
     static byte[] encodeSubscription(String topicName) {
         byte[] name = topicName.getBytes(UTF_8);
-        return ByteBuffer.allocate(8 + name.length).putShort((short) 0).putInt(1).putShort((short) name.length).put(name).array();
+        return ByteBuffer.allocate(8 + name.length)
+                .putShort((short) 0)
+                .putInt(1)
+                .putShort((short) name.length)
+                .put(name)
+                .array();
     }
 
     /** Runs one rebalance with exactly these members, which join in this order. */
@@ -72,9 +77,13 @@ final class TestMember {
     }
 
     CompletableFuture<JoinResult> startJoin() {
-        List<GroupProtocol> protocols = protocolNames.stream().map(name -> new GroupProtocol(name, metadata)).toList();
-        MemberProfile profile = new MemberProfile(clientId, "/10.0.0.1", sessionTimeoutMs, rebalanceTimeoutMs, protocols);
-        JoinRequest request = new JoinRequest(GROUP_ID, getIdentity(), protocolType, profile, memberIdRequired, skipAssignmentSupported);
+        List<GroupProtocol> protocols = protocolNames.stream()
+                .map(name -> new GroupProtocol(name, metadata))
+                .toList();
+        MemberProfile profile =
+                new MemberProfile(clientId, "/10.0.0.1", sessionTimeoutMs, rebalanceTimeoutMs, protocols);
+        JoinRequest request = new JoinRequest(
+                GROUP_ID, getIdentity(), protocolType, profile, memberIdRequired, skipAssignmentSupported);
         return startCall(callback -> cluster.getLeader().joinGroup(request, result -> {
             memberId = result.memberId();
             generation = result.generation();
@@ -101,7 +110,8 @@ final class TestMember {
     }
 
     GroupError sendHeartbeat() {
-        return cluster.runCall(callback -> cluster.getLeader().sendHeartbeat(GROUP_ID, getIdentity(), generation, callback));
+        return cluster.runCall(
+                callback -> cluster.getLeader().sendHeartbeat(GROUP_ID, getIdentity(), generation, callback));
     }
 
     /** Sends a heartbeat every second, and returns the result of the last. */
@@ -114,7 +124,8 @@ final class TestMember {
     }
 
     GroupError commitOffset(PartitionId partitionId, long offset) {
-        return cluster.awaitResult(cluster.startCommit(GroupCluster.createCommit(getIdentity(), generation, partitionId, offset)))
+        return cluster.awaitResult(
+                        cluster.startCommit(GroupCluster.createCommit(getIdentity(), generation, partitionId, offset)))
                 .getError(partitionId);
     }
 

@@ -64,7 +64,9 @@ public final class LogReplayer {
             CodeProbes.recordHit("groups.replay_restarted");
             restartReplay();
         }
-        for (int readCount = 0; readCount < MAX_READS_PER_STEP && nextOffset < partition.getHighWatermark(); readCount++) {
+        for (int readCount = 0;
+                readCount < MAX_READS_PER_STEP && nextOffset < partition.getHighWatermark();
+                readCount++) {
             ReadStatus status = readEntries();
             if (status != ReadStatus.OK) {
                 return status == ReadStatus.PENDING ? Progress.READ_PENDING : Progress.FAILED;

@@ -1,0 +1,230 @@
+package io.runflat.kafka.group;
+
+import static io.runflat.groups.GroupCluster.GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.groups.GroupCluster;
+import io.runflat.groups.model.GroupError;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A parameter is a JoinGroup version. The other APIs use the same version or their highest, so all are covered. */
+class MembershipApisTest {
+    private static final byte[] METADATA = {1, 2};
+    private static final byte[] ASSIGNMENT = {3, 4};
+
+    private final GroupCluster cluster = new GroupCluster(1);
+    private final WireClient client = new WireClient(cluster, 0);
+
+    static Stream<Integer> listVersions() {
+        return WireClient.listVersions(ApiKeys.JOIN_GROUP);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void runsLifecycleOfGroup(int version) {
+        JoinGroupResponseData join = joinGroup(createJoin(), version);
+        if (version >= 4) {
+            assertThat(join.errorCode()).isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
+            join = joinGroup(createJoin().setMemberId(join.memberId()), version);
+        }
+        String memberId = join.memberId();
+        assertThat(join.leader()).isEqualTo(memberId);
+        assertThat(join.protocolName()).isEqualTo("range");
+        assertThat(join.members().getFirst().metadata()).isEqualTo(METADATA);
+        assertThat(syncGroup(memberId, version).assignment()).isEqualTo(ASSIGNMENT);
+        assertThat(sendHeartbeat(client, memberId, version)).isEqualTo(Errors.NONE);
+
+        var described = describeGroup(version);
+        assertThat(described.groupState()).isEqualTo("Stable");
+        assertThat(described.members().getFirst().clientHost()).isEqualTo("/127.0.0.1");
+        assertThat(described.members().getFirst().memberAssignment()).isEqualTo(ASSIGNMENT);
+        assertThat(listGroups(new ListGroupsRequestData(), version)).containsExactly(GROUP_ID);
+        assertThat(deleteGroup(version)).isEqualTo(Errors.NON_EMPTY_GROUP);
+
+        assertThat(leaveGroup(memberId, version)).isEqualTo(Errors.NONE);
+        assertThat(leaveGroup(memberId, version)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        assertThat(deleteGroup(version)).isEqualTo(Errors.NONE);
+        assertThat(describeGroup(version).groupState()).isEqualTo("Dead");
+        assertThat(Errors.forCode(describeGroup(version).errorCode()))
+                .isEqualTo(version < 6 ? Errors.NONE : Errors.GROUP_ID_NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listVersions")
+    void redirectsToCoordinator(int version) {
+        WireClient other = new WireClient(cluster, 1);
+        assertThat(other.sendRequest(createJoin(), version, JoinGroupResponseData.class)
+                        .errorCode())
+                .isEqualTo(Errors.NOT_COORDINATOR.code());
+        assertThat(sendHeartbeat(other, "member", version)).isEqualTo(Errors.NOT_COORDINATOR);
+        Coordinator coordinator = findCoordinator(0, Math.min(version, 6));
+        assertThat(coordinator.host() + ":" + coordinator.port()).isEqualTo("broker-0:9092");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8, 9})
+    void setsSkipAssignmentOnlyInVersionsThatHaveIt(int version) {
+        syncGroup(
+                joinGroup(createJoin().setGroupInstanceId("instance"), version).memberId(), version);
+        JoinGroupResponseData restart = joinGroup(createJoin().setGroupInstanceId("instance"), version);
+        assertThat(restart.generationId()).isEqualTo(1);
+        assertThat(restart.skipAssignment()).isEqualTo(version == 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void refusesOtherKeyTypesWithoutRetry(int version) {
+        assertThat(findCoordinator(1, version).errorMessage()).contains("does not support transactions");
+        assertThat(findCoordinator(1, version).errorCode())
+                .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+        assertThat(findCoordinator(2, version).errorMessage()).contains("does not support share groups");
+        assertThat(findCoordinator(9, version).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
+    }
+
+    @Test
+    void refusesEmptyGroupId() {
+        assertThat(joinGroup(createJoin().setGroupId(""), 9).errorCode()).isEqualTo(Errors.INVALID_GROUP_ID.code());
+    }
+
+    @Test
+    void filtersListingByStateAndType() {
+        joinGroup(createJoin(), 3);
+        assertThat(listGroups(new ListGroupsRequestData().setStatesFilter(List.of("completingrebalance")), 5))
+                .hasSize(1);
+        assertThat(listGroups(new ListGroupsRequestData().setStatesFilter(List.of("Stable")), 5))
+                .isEmpty();
+        assertThat(listGroups(new ListGroupsRequestData().setTypesFilter(List.of("Classic")), 5))
+                .hasSize(1);
+        assertThat(listGroups(new ListGroupsRequestData().setTypesFilter(List.of("Consumer")), 5))
+                .isEmpty();
+    }
+
+    @Test
+    void answersRequestWithoutGroups() {
+        assertThat(client.sendRequest(new DescribeGroupsRequestData(), 6, DescribeGroupsResponseData.class)
+                        .groups())
+                .isEmpty();
+    }
+
+    @Test
+    void avoidsLoadingErrorWhereClientsDoNotExpectIt() {
+        cluster.suspendCoordinator(0);
+        assertThat(joinGroup(createJoin(), 9).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(syncGroup("member", 5).errorCode()).isEqualTo(Errors.REBALANCE_IN_PROGRESS.code());
+        assertThat(sendHeartbeat(client, "member", 4)).isEqualTo(Errors.NONE);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void mapsEveryGroupError(GroupError error) {
+        assertThat(Errors.forCode(GroupErrors.toErrorCode(error)).name()).isEqualTo(error.name());
+    }
+
+    private static JoinGroupRequestData createJoin() {
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId(GROUP_ID)
+                .setSessionTimeoutMs(10_000)
+                .setProtocolType("consumer");
+        request.protocols()
+                .add(new JoinGroupRequestData.JoinGroupRequestProtocol()
+                        .setName("range")
+                        .setMetadata(METADATA));
+        return request;
+    }
+
+    private JoinGroupResponseData joinGroup(JoinGroupRequestData request, int version) {
+        return client.sendRequest(request, version, JoinGroupResponseData.class);
+    }
+
+    private SyncGroupResponseData syncGroup(String memberId, int version) {
+        var assignment = new SyncGroupRequestData.SyncGroupRequestAssignment()
+                .setMemberId(memberId)
+                .setAssignment(ASSIGNMENT);
+        var request = new SyncGroupRequestData()
+                .setGroupId(GROUP_ID)
+                .setMemberId(memberId)
+                .setGenerationId(1)
+                .setAssignments(List.of(assignment));
+        return client.sendRequest(request, Math.min(version, 5), SyncGroupResponseData.class);
+    }
+
+    private static Errors sendHeartbeat(WireClient target, String memberId, int version) {
+        var request = new HeartbeatRequestData()
+                .setGroupId(GROUP_ID)
+                .setMemberId(memberId)
+                .setGenerationId(1);
+        return Errors.forCode(target.sendRequest(request, Math.min(version, 4), HeartbeatResponseData.class)
+                .errorCode());
+    }
+
+    private Errors leaveGroup(String memberId, int version) {
+        LeaveGroupRequestData request = new LeaveGroupRequestData().setGroupId(GROUP_ID);
+        if (version < 3) {
+            request.setMemberId(memberId);
+        } else {
+            request.members().add(new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId));
+        }
+        return new LeaveGroupResponse(client.sendRequest(request, Math.min(version, 5), LeaveGroupResponseData.class))
+                .error();
+    }
+
+    private DescribeGroupsResponseData.DescribedGroup describeGroup(int version) {
+        var request = new DescribeGroupsRequestData().setGroups(List.of("other", GROUP_ID));
+        return client.sendRequest(request, Math.min(version, 6), DescribeGroupsResponseData.class)
+                .groups()
+                .getLast();
+    }
+
+    private List<String> listGroups(ListGroupsRequestData request, int version) {
+        return client.sendRequest(request, Math.min(version, 5), ListGroupsResponseData.class).groups().stream()
+                .map(ListGroupsResponseData.ListedGroup::groupId)
+                .toList();
+    }
+
+    private Errors deleteGroup(int version) {
+        var request = new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP_ID, GROUP_ID));
+        var results = client.sendRequest(request, Math.min(version, 3), DeleteGroupsResponseData.class)
+                .results();
+        assertThat(results).hasSize(1);
+        return Errors.forCode(results.find(GROUP_ID).errorCode());
+    }
+
+    private Coordinator findCoordinator(int keyType, int version) {
+        FindCoordinatorRequestData request = new FindCoordinatorRequestData().setKeyType((byte) keyType);
+        if (version < 4) {
+            request.setKey(GROUP_ID);
+        } else {
+            request.setCoordinatorKeys(List.of("other", GROUP_ID));
+        }
+        return new FindCoordinatorResponse(client.sendRequest(request, version, FindCoordinatorResponseData.class))
+                .coordinatorByKey(GROUP_ID)
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,169 @@
+package io.runflat.kafka.group;
+
+import static io.runflat.groups.GroupCluster.GROUP_ID;
+import static io.runflat.groups.GroupCluster.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.runflat.groups.GroupCluster;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class OffsetApisTest {
+    private static final Uuid ORDERS_ID = new Uuid(ORDERS.high(), ORDERS.low());
+    private static final List<OffsetFetchRequestTopics> BOTH_PARTITIONS = List.of(new OffsetFetchRequestTopics()
+            .setName("orders")
+            .setTopicId(ORDERS_ID)
+            .setPartitionIndexes(List.of(0, 1)));
+
+    private final GroupCluster cluster = new GroupCluster(1);
+    private final WireClient client = new WireClient(cluster, 0);
+
+    static Stream<Integer> listCommitVersions() {
+        return WireClient.listVersions(ApiKeys.OFFSET_COMMIT);
+    }
+
+    static Stream<Integer> listFetchVersions() {
+        return WireClient.listVersions(ApiKeys.OFFSET_FETCH);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCommitVersions")
+    void commitsKnownPartitionsOnly(int version) {
+        assertThat(commitOffsets(version, null, 0, 2, -1))
+                .containsExactly(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        var topic = fetchOffsets(client, version, null).topics().getFirst();
+        assertThat(version < 10 ? topic.name() : topic.topicId()).isIn("orders", ORDERS_ID);
+        assertThat(topic.partitions())
+                .containsExactly(new OffsetFetchResponsePartitions()
+                        .setCommittedOffset(42)
+                        .setCommittedLeaderEpoch(version < 6 ? -1 : 7));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFetchVersions")
+    void fetchesCommittedAndMissingOffsets(int version) {
+        commitOffsets(9, "note", 0);
+        assertThat(fetchOffsets(client, version, BOTH_PARTITIONS)
+                        .topics()
+                        .getFirst()
+                        .partitions())
+                .extracting("partitionIndex", "committedOffset", "metadata", "errorCode")
+                .containsExactly(tuple(0, 42L, "note", (short) 0), tuple(1, -1L, "", (short) 0));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFetchVersions")
+    void reportsWrongCoordinator(int version) {
+        assertThat(fetchOffsets(new WireClient(cluster, 1), version, BOTH_PARTITIONS)
+                        .errorCode())
+                .isEqualTo(Errors.NOT_COORDINATOR.code());
+    }
+
+    @Test
+    void hidesOffsetsFromRecreatedTopic() {
+        commitOffsets(9, "", 0);
+        cluster.recreateTopic("orders");
+        assertThat(fetchOffsets(client, 9, null).topics()).isEmpty();
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
+        assertThat(fetchFirstPartition(10).errorCode()).isEqualTo(Errors.UNKNOWN_TOPIC_ID.code());
+        assertThat(commitOffsets(10, "", 0)).containsExactly(Errors.UNKNOWN_TOPIC_ID);
+    }
+
+    @Test
+    void deletesOffsets() {
+        var topic = new OffsetDeleteRequestData.OffsetDeleteRequestTopic().setName("orders");
+        topic.partitions().add(new OffsetDeleteRequestData.OffsetDeleteRequestPartition().setPartitionIndex(0));
+        topic.partitions().add(new OffsetDeleteRequestData.OffsetDeleteRequestPartition().setPartitionIndex(2));
+        OffsetDeleteRequestData request = new OffsetDeleteRequestData().setGroupId(GROUP_ID);
+        request.topics().add(topic);
+        assertThat(client.sendRequest(request, 0, OffsetDeleteResponseData.class)
+                        .errorCode())
+                .isEqualTo(Errors.GROUP_ID_NOT_FOUND.code());
+
+        commitOffsets(9, "", 0);
+        assertThat(client.sendRequest(request, 0, OffsetDeleteResponseData.class)
+                        .topics()
+                        .find("orders")
+                        .partitions())
+                .extracting(partition -> Errors.forCode(partition.errorCode()))
+                .containsExactly(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
+    }
+
+    @Test
+    void storesBatchesThatKafkaClientsCanRead() {
+        commitOffsets(9, "m".repeat(300), 0, 1);
+        RecordBatch batch =
+                MemoryRecords.readableRecords(cluster.getBatches().getFirst()).firstBatch();
+        batch.ensureValid();
+        assertThat(batch).singleElement().satisfies(stored -> {
+            assertThat(stored.key().get()).as("format version").isEqualTo((byte) 1);
+            assertThat(stored.valueSize()).isGreaterThan(600);
+        });
+    }
+
+    private List<Errors> commitOffsets(int version, String metadata, Integer... partitionIndexes) {
+        var topic = new OffsetCommitRequestTopic().setName("orders").setTopicId(ORDERS_ID);
+        for (int index : partitionIndexes) {
+            topic.partitions()
+                    .add(new OffsetCommitRequestPartition()
+                            .setPartitionIndex(index)
+                            .setCommittedOffset(42)
+                            .setCommittedLeaderEpoch(7)
+                            .setCommittedMetadata(metadata));
+        }
+        var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
+        return client
+                .sendRequest(request, version, OffsetCommitResponseData.class)
+                .topics()
+                .getFirst()
+                .partitions()
+                .stream()
+                .map(partition -> Errors.forCode(partition.errorCode()))
+                .toList();
+    }
+
+    private OffsetFetchResponsePartitions fetchFirstPartition(int version) {
+        return fetchOffsets(client, version, BOTH_PARTITIONS)
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst();
+    }
+
+    private static OffsetFetchResponseGroup fetchOffsets(
+            WireClient target, int version, List<OffsetFetchRequestTopics> topics) {
+        var batched = new OffsetFetchRequestData()
+                .setGroups(List.of(
+                        new OffsetFetchRequestGroup().setGroupId(GROUP_ID).setTopics(topics)));
+        OffsetFetchRequestData request = OffsetFetchRequest.Builder.forTopicIdsOrNames(batched, false)
+                .build((short) version)
+                .data();
+        return new OffsetFetchResponse(
+                        target.sendRequest(request, version, OffsetFetchResponseData.class), (short) version)
+                .group(GROUP_ID);
+    }
+}

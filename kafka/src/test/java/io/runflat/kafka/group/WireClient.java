@@ -1,0 +1,101 @@
+package io.runflat.kafka.group;
+
+import io.runflat.common.EventLoop;
+import io.runflat.groups.GroupCluster;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+
+/** Calls the handlers of one broker. Requests and responses pass through the codec of their version. */
+final class WireClient {
+    private final GroupCluster cluster;
+    private final int brokerId;
+    private final ApiRegistry registry = new ApiRegistry();
+
+    WireClient(GroupCluster cluster, int brokerId) {
+        this.cluster = cluster;
+        this.brokerId = brokerId;
+        new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
+    }
+
+    /** The versions of {@code key} that Kafka serves. */
+    static Stream<Integer> listVersions(ApiKeys key) {
+        return IntStream.rangeClosed(key.oldestVersion(), key.latestVersion()).boxed();
+    }
+
+    <R extends ApiMessage> R sendRequest(ApiMessage request, int version, Class<R> responseType) {
+        ApiRegistry.Api api = registry.findApi(request.apiKey());
+        if (!api.supportsVersion((short) version)) {
+            throw new AssertionError(api.key() + " version " + version + " is not registered");
+        }
+        ApiMessage received = transcodeMessage(request, api.key().messageType.newRequest(), (short) version);
+        ApiMessage response = cluster.awaitResult(GroupCluster.<ApiMessage>startCall(
+                callback -> api.handler().accept(received, new Context((short) version, callback))));
+        return responseType.cast(
+                transcodeMessage(response, api.key().messageType.newResponse(), (short) version));
+    }
+
+    private static ApiMessage transcodeMessage(ApiMessage source, ApiMessage target, short version) {
+        target.read(MessageUtil.toByteBufferAccessor(source, version), version);
+        return target;
+    }
+
+    private final class Context implements RequestContext {
+        private final short version;
+        private final Consumer<ApiMessage> callback;
+
+        Context(short version, Consumer<ApiMessage> callback) {
+            this.version = version;
+            this.callback = callback;
+        }
+
+        @Override
+        public short getVersion() {
+            return version;
+        }
+
+        @Override
+        public String getClientId() {
+            return "client";
+        }
+
+        @Override
+        public String getListenerName() {
+            return "CLIENT";
+        }
+
+        @Override
+        public SocketAddress getRemoteAddress() {
+            return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 1);
+        }
+
+        @Override
+        public KafkaPrincipal getPrincipal() {
+            return KafkaPrincipal.ANONYMOUS;
+        }
+
+        @Override
+        public EventLoop getLoop() {
+            return cluster.getShards(brokerId).getShards().getFirst().getLoop();
+        }
+
+        @Override
+        public void sendResponse(ApiMessage response) {
+            callback.accept(response);
+        }
+
+        @Override
+        public void closeConnection(String reason) {
+            throw new AssertionError(reason);
+        }
+    }
+}
