@@ -1,0 +1,66 @@
+package io.runflat.controller.raft;
+
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** Whole-file operations that survive power loss. A checksummed file is: format version, CRC-32C, payload. */
+final class DurableFiles {
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_SIZE = 2 * Integer.BYTES;
+
+    private final FileSystem fileSystem;
+
+    DurableFiles(FileSystem fileSystem) {
+        this.fileSystem = fileSystem;
+    }
+
+    static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    /** @throws MalformedDataException if the file is corrupt */
+    static byte[] readChecksummedFile(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        if (bytes.length < HEADER_SIZE
+                || buffer.getInt() != FORMAT_VERSION
+                || buffer.getInt() != computeChecksum(buffer)) {
+            throw new MalformedDataException(file + " has an invalid format version or checksum");
+        }
+        return Arrays.copyOfRange(bytes, HEADER_SIZE, bytes.length);
+    }
+
+    void writeChecksummedFile(Path file, byte[] payload) throws IOException {
+        ByteBuffer content = ByteBuffer.allocate(HEADER_SIZE + payload.length)
+                .putInt(FORMAT_VERSION)
+                .putInt(computeChecksum(ByteBuffer.wrap(payload)))
+                .put(payload);
+        replaceFile(file, content.array());
+    }
+
+    void replaceFile(Path file, byte[] content) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        fileSystem.deleteIfExists(temporaryFile);
+        try (FileHandle handle = fileSystem.openFile(temporaryFile, FileSystem.OpenMode.BUFFERED)) {
+            handle.write(ByteBuffer.wrap(content), 0);
+            handle.sync();
+        }
+        fileSystem.renameFile(temporaryFile, file);
+        fileSystem.syncDirectory(file.resolveSibling(""));
+    }
+
+    void syncFile(Path file) throws IOException {
+        try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenMode.BUFFERED)) {
+            handle.sync();
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package io.runflat.controller.raft;
+
+import io.runflat.common.MalformedDataException;
+import io.runflat.controller.raft.PeerProtocol.Method;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replicates the leader's log to one follower, one request at a time, on a thread that Ratis provides.
+ *
+ * <p>Ratis's appender never lowers a match index, so it would count a follower that returns with an old disk toward
+ * commits and never resend the lost entries. Here every failure resets the match index, and only a reply that confirms
+ * a durable matching prefix raises it.
+ */
+final class FollowerAppender extends LogAppenderBase {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
+    private static final long HEARTBEAT_INTERVAL_MS = 100;
+    private static final long RETRY_DELAY_MS = 50;
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** The follower syncs each entry, and the batch must finish within the request timeout. */
+    private static final int MAX_BATCH_ENTRY_COUNT = 16;
+
+    private final PeerClient client;
+    private final SnapshotStore snapshots;
+    private final FailureReporter failures;
+    private final int peerId;
+    private final long term;
+    private final Semaphore workSignal = new Semaphore(0);
+
+    /** Whether the entry before the next index is known to match. Until then, requests carry no entries. */
+    private boolean matching;
+
+    private boolean failing;
+    private CompletableFuture<?> livenessCheck = CompletableFuture.completedFuture(null);
+
+    FollowerAppender(
+            RaftServer.Division division,
+            LeaderState leader,
+            FollowerInfo follower,
+            PeerClient client,
+            SnapshotStore snapshots,
+            FailureReporter failures) {
+        super(division, leader, follower);
+        this.client = client;
+        this.snapshots = snapshots;
+        this.failures = failures;
+        peerId = RatisIds.toNodeId(follower.getId());
+        term = division.getInfo().getCurrentTerm();
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        while (isRunning()) {
+            workSignal.drainPermits();
+            try {
+                if (!sendNextRequest()) {
+                    workSignal.tryAcquire(HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                }
+                failing = false;
+            } catch (IOException | RuntimeException e) {
+                handleFailure(e);
+                Thread.sleep(RETRY_DELAY_MS);
+            }
+        }
+    }
+
+    /** Ratis's own signal is lost when it arrives before the wait. */
+    @Override
+    public void notifyLogAppender() {
+        workSignal.release();
+    }
+
+    @Override
+    public long getCallId() {
+        return CallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return CallId.getComparator();
+    }
+
+    /** Returns whether another request is due at once. */
+    private boolean sendNextRequest() throws IOException, InterruptedException {
+        long nextIndex = getFollower().getNextIndex();
+        SnapshotInfo snapshot = snapshots.getLatestSnapshot();
+        if (snapshot != null && nextIndex <= snapshot.getIndex() && !canReplicateFromLog(nextIndex, snapshot)) {
+            sendSnapshot(snapshot);
+            return true;
+        }
+        TermIndex previous = snapshot != null && snapshot.getIndex() == nextIndex - 1
+                ? snapshot.getTermIndex()
+                : getPrevious(nextIndex);
+        if (previous == null && nextIndex > RaftLog.LEAST_VALID_LOG_INDEX) {
+            return false; // A concurrent purge removed the entry.
+        }
+        return sendEntries(previous, nextIndex);
+    }
+
+    /** After Ratis installs a snapshot, it can retain conflicting entries below the snapshot's index. */
+    private boolean canReplicateFromLog(long nextIndex, SnapshotInfo snapshot) {
+        return snapshot.getTermIndex().equals(getRaftLog().getTermIndex(snapshot.getIndex()))
+                && getRaftLog().getTermIndex(Math.max(nextIndex - 1, RaftLog.LEAST_VALID_LOG_INDEX)) != null;
+    }
+
+    private boolean sendEntries(@Nullable TermIndex previous, long nextIndex) throws IOException, InterruptedException {
+        List<LogEntryProto> entries = matching ? readEntries(nextIndex) : List.of();
+        long lastIndex = nextIndex - 1 + entries.size();
+        AppendEntriesRequestProto.Builder request = getLeaderState()
+                .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement())
+                .toBuilder();
+        // Without a previous entry, Ratis's limit is one too high and could commit a conflicting entry.
+        request.setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex));
+        getFollower().updateLastRpcSendTime(entries.isEmpty());
+        AppendEntriesReplyProto reply =
+                AppendEntriesReplyProto.parseFrom(callFollower(Method.APPEND_ENTRIES, request.build().toByteArray()));
+        switch (reply.getResult()) {
+            case SUCCESS -> {
+                matching = true;
+                getFollower().setNextIndex(lastIndex + 1);
+                advanceMatchIndex(reply.getMatchIndex());
+                return hasAppendEntries();
+            }
+            case INCONSISTENCY -> {
+                resetProgress(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+                return reply.getNextIndex() < nextIndex;
+            }
+            default -> {
+                getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+                return false;
+            }
+        }
+    }
+
+    private List<LogEntryProto> readEntries(long startIndex) throws RaftLogIOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long endIndex = Math.min(getRaftLog().getNextIndex(), startIndex + MAX_BATCH_ENTRY_COUNT);
+        long byteCount = 0;
+        for (long index = startIndex; index < endIndex && byteCount < MAX_BATCH_BYTES; index++) {
+            LogEntryProto entry = getRaftLog().get(index);
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry);
+            byteCount += entry.getSerializedSize();
+        }
+        return entries;
+    }
+
+    private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
+        // Verifies the checksum, so that corruption does not spread.
+        snapshots.readSnapshot();
+        for (InstallSnapshotRequestProto request : newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+            InstallSnapshotReplyProto reply =
+                    InstallSnapshotReplyProto.parseFrom(callFollower(Method.INSTALL_SNAPSHOT, request.toByteArray()));
+            if (!reply.getServerReply().getSuccess()) {
+                getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+                throw new IOException("Snapshot installation returned " + reply.getResult());
+            }
+        }
+        resetProgress(snapshot.getIndex() + 1);
+    }
+
+    /**
+     * While the reply is late, a status in this term counts as a response. Otherwise Ratis would step down whenever the
+     * followers' disks take longer than an election timeout.
+     */
+    private byte[] callFollower(Method method, byte[] payload) throws IOException, InterruptedException {
+        CompletableFuture<byte[]> call = client.sendRequest(peerId, method, payload);
+        while (true) {
+            try {
+                byte[] reply = call.get(HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                getFollower().updateLastRpcResponseTime();
+                return reply;
+            } catch (TimeoutException e) {
+                checkLiveness();
+            } catch (ExecutionException e) {
+                throw IOUtils.toIOException(e);
+            }
+        }
+    }
+
+    private void checkLiveness() {
+        if (livenessCheck.isDone()) {
+            livenessCheck = client.requestStatus(peerId).thenAccept(status -> {
+                if (status.term() == term) {
+                    getFollower().updateLastRpcResponseTime();
+                }
+            });
+        }
+    }
+
+    private void advanceMatchIndex(long matchIndex) {
+        if (getFollower().updateMatchIndex(matchIndex)) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+    }
+
+    private void resetProgress(long nextIndex) {
+        matching = false;
+        // The only setter that can lower the match index.
+        getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        getFollower().setNextIndex(nextIndex);
+    }
+
+    private void handleFailure(Exception failure) {
+        if (!isRunning()) {
+            return;
+        }
+        long nextIndex = getFollower().getNextIndex();
+        boolean logIsUnreadable = failure instanceof RaftLogIOException && nextIndex > snapshots.getCoveredPosition().index();
+        if (logIsUnreadable || failure instanceof MalformedDataException) {
+            failures.reportFailure(failure);
+        } else if (!failing) {
+            LOGGER.warn("Replication to controller {} failed and will be retried: {}", peerId, failure.getMessage());
+        }
+        failing = true;
+        // Starting from the log end avoids reading a snapshot for a follower that is still unreachable.
+        resetProgress(getRaftLog().getNextIndex());
+    }
+}

@@ -1,0 +1,77 @@
+package io.runflat.controller.raft;
+
+import io.runflat.controller.raft.PeerProtocol.Method;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.ProtoUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Transfers leadership away from a stalled disk: Ratis commits nothing past the leader's own flush index, yet keeps
+ * sending heartbeats. Only time during which a follower's disk is ahead counts, so an entry that is slow on every disk
+ * causes no election. Belongs to the member's supervisor thread.
+ */
+final class LeaderWatchdog {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderWatchdog.class);
+    private static final long STALL_TIMEOUT_MS = 500;
+
+    private final RaftServer.Division division;
+    private final TransportServerRpc rpc;
+    private final PeerClient client;
+    private long lastFlushIndex;
+    private long lastProgressTimeMs;
+    private CompletableFuture<?> transfer = CompletableFuture.completedFuture(null);
+
+    LeaderWatchdog(RaftServer.Division division, TransportServerRpc rpc, PeerClient client) {
+        this.division = division;
+        this.rpc = rpc;
+        this.client = client;
+    }
+
+    void checkDiskProgress(long nowMs) {
+        long flushIndex = division.getRaftLog().getFlushIndex();
+        boolean followerIsAhead =
+                findSuccessor().filter(follower -> follower.getMatchIndex() > flushIndex).isPresent();
+        if (!followerIsAhead || flushIndex != lastFlushIndex) {
+            lastFlushIndex = flushIndex;
+            lastProgressTimeMs = nowMs;
+        } else if (nowMs - lastProgressTimeMs >= STALL_TIMEOUT_MS && transfer.isDone()) {
+            LOG.warn("Transferring leadership: index {} is unsynced after {} ms", flushIndex + 1, STALL_TIMEOUT_MS);
+            lastProgressTimeMs = nowMs;
+            transfer = transferLeadership();
+        }
+    }
+
+    /**
+     * If this member leads, tells the most advanced follower to start an election without a pre-vote. Ratis's own
+     * transfer refuses a leader whose first entry is uncommitted.
+     */
+    CompletableFuture<?> transferLeadership() {
+        FollowerInfo successor = findSuccessor().orElse(null);
+        TermIndex matchedEntry = successor == null ? null : division.getRaftLog().getTermIndex(successor.getMatchIndex());
+        if (successor == null || matchedEntry == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(division.getId().toByteString())
+                        .setReplyId(successor.getId().toByteString())
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisIds.GROUP_ID)))
+                .setLeaderLastEntry(matchedEntry.toProto())
+                .build();
+        return client.sendRequest(RatisIds.toNodeId(successor.getId()), Method.START_ELECTION, request.toByteArray());
+    }
+
+    private Optional<FollowerInfo> findSuccessor() {
+        return rpc.getFollowers().stream()
+                .filter(follower -> division.getInfo().isLeader() && follower.getMatchIndex() >= 0)
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
+    }
+}

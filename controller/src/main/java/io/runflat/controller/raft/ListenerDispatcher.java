@@ -1,0 +1,99 @@
+package io.runflat.controller.raft;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.log.MetadataLog.Position;
+import java.io.InterruptedIOException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers events to the listener on the controller's loop, in call order and only until the member stops. */
+final class ListenerDispatcher {
+    private static final int MAX_QUEUED_COMMITS = 64;
+    private static final long STOP_CHECK_INTERVAL_MS = 50;
+
+    private final int nodeId;
+    private final EventLoop loop;
+    private final MetadataLog.Listener listener;
+    private final FailureReporter failures;
+    private final Semaphore commitPermits = new Semaphore(MAX_QUEUED_COMMITS);
+    private long publishedTerm;
+    private int publishedLeaderId = MetadataLog.NO_LEADER;
+
+    ListenerDispatcher(int nodeId, EventLoop loop, MetadataLog.Listener listener, FailureReporter failures) {
+        this.nodeId = nodeId;
+        this.loop = loop;
+        this.listener = listener;
+        this.failures = failures;
+    }
+
+    /** Blocks while the controller's loop is {@link #MAX_QUEUED_COMMITS} entries behind. */
+    void deliverCommit(Position position, byte[] entry) throws InterruptedIOException {
+        if (acquirePermit(commitPermits)) {
+            submitEvent(() -> {
+                commitPermits.release();
+                listener.onCommit(position, entry);
+            });
+        }
+    }
+
+    void deliverSnapshot(SnapshotStore.Snapshot snapshot) {
+        submitEvent(() -> listener.onSnapshot(snapshot.position(), snapshot.state()));
+    }
+
+    /** Blocks until the listener has encoded the state after all delivered entries. Null if the member stops first. */
+    byte @Nullable [] captureState() throws InterruptedIOException {
+        AtomicReference<byte[]> state = new AtomicReference<>();
+        Semaphore completion = new Semaphore(0);
+        submitEvent(() -> {
+            state.set(listener.createSnapshot());
+            completion.release();
+        });
+        return acquirePermit(completion) ? state.get() : null;
+    }
+
+    /** Ratis calls a leader ready once it has applied an entry of its own term, and so all earlier entries. */
+    synchronized void publishLeader(DivisionInfo info) {
+        long term = info.getCurrentTerm();
+        int leaderId = findLeaderId(info);
+        if (term == info.getCurrentTerm() && (term != publishedTerm || leaderId != publishedLeaderId)) {
+            publishedTerm = term;
+            publishedLeaderId = leaderId;
+            submitEvent(() -> listener.onLeaderChange(term, leaderId));
+        }
+    }
+
+    private int findLeaderId(DivisionInfo info) {
+        if (info.isLeaderReady()) {
+            return nodeId;
+        }
+        RaftPeerId leader = info.getLeaderId();
+        return leader == null || RatisIds.toNodeId(leader) == nodeId ? MetadataLog.NO_LEADER : RatisIds.toNodeId(leader);
+    }
+
+    private void submitEvent(Runnable event) {
+        loop.execute(() -> {
+            if (!failures.isStopping()) {
+                event.run();
+            }
+        });
+    }
+
+    private boolean acquirePermit(Semaphore semaphore) throws InterruptedIOException {
+        try {
+            while (!failures.isStopping()) {
+                if (semaphore.tryAcquire(STOP_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while waiting for the controller's event loop");
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.runflat.controller.raft;
+
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.codec.MessageCodec;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.controller.raft.MemberStatus.StorageState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member's files. Every method blocks on the disk.
+ *
+ * <pre>
+ * raft.lock              locked while the member runs
+ * raft/identity          the {@link QuorumIdentity}; exists once the member has caught up
+ * raft/GROUP/current/    Ratis's term file and segments
+ * raft/GROUP/sm/         the snapshot
+ * raft-damaged-N/        a former raft/ in which recovery found corruption
+ * </pre>
+ */
+final class MemberDirectory implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
+    private static final MessageCodec<QuorumIdentity> IDENTITY_CODEC = MessageCodec.create(QuorumIdentity.class);
+    private static final String DAMAGED_PREFIX = "raft-damaged-";
+
+    private final QuorumConfig config;
+    private final FileSystem fileSystem;
+    private final DurableFiles files;
+    private final Path storageDirectory;
+    private final Path identityFile;
+    private final Path logDirectory;
+    private final Path termFile;
+    private final SnapshotStore snapshots;
+    private @Nullable FileHandle lockFile;
+
+    MemberDirectory(QuorumConfig config, FileSystem fileSystem) {
+        this.config = config;
+        this.fileSystem = fileSystem;
+        files = new DurableFiles(fileSystem);
+        storageDirectory = config.directory().resolve("raft");
+        identityFile = storageDirectory.resolve("identity");
+        Path groupDirectory = storageDirectory.resolve(RatisIds.GROUP_ID.getUuid().toString());
+        logDirectory = groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
+        termFile = logDirectory.resolve("raft-meta");
+        snapshots = new SnapshotStore(fileSystem, groupDirectory);
+    }
+
+    Path getStorageDirectory() {
+        return storageDirectory;
+    }
+
+    SnapshotStore getSnapshots() {
+        return snapshots;
+    }
+
+    /** Locks the directory, repairs a torn tail, and replaces corrupt storage with an empty one. */
+    MemberStatus recoverStorage() throws IOException {
+        fileSystem.createDirectories(config.directory());
+        lockFile = fileSystem.openFile(config.directory().resolve("raft.lock"), FileSystem.OpenMode.BUFFERED);
+        if (!lockFile.tryLock()) {
+            throw new IOException("Another process has locked the directory");
+        }
+        try {
+            return readStatus();
+        } catch (MalformedDataException corruption) {
+            if (config.getPeerIds().isEmpty()) {
+                throw new IOException(
+                        corruption.getMessage() + ", and no other controller has a copy; restore a backup", corruption);
+            }
+            List<Integer> numbers = listDamagedNumbers();
+            Path target = getDamagedDirectory(numbers.isEmpty() ? 1 : numbers.getLast() + 1);
+            LOG.error("{}. Moving the files to {} and rebuilding from the peers", corruption.getMessage(), target);
+            fileSystem.renameFile(storageDirectory, target);
+            return readStatus();
+        }
+    }
+
+    /** Records a vote for this member in {@code term}, so that Ratis grants no other. Ratis must not be running. */
+    void writeTerm(long term) throws IOException {
+        String content = "term=" + term + "\nvotedFor=" + RatisIds.toPeerId(config.nodeId()) + "\n";
+        files.replaceFile(termFile, content.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** Records that the member has caught up. Of the damaged copies, only the latest is retained. */
+    void markIntact() throws IOException {
+        files.writeChecksummedFile(identityFile, IDENTITY_CODEC.encode(config.getIdentity()));
+        List<Integer> numbers = listDamagedNumbers();
+        for (int number : numbers.subList(0, Math.max(0, numbers.size() - 1))) {
+            FileUtils.deleteFully(getDamagedDirectory(number));
+        }
+    }
+
+    /** Ratis creates and renames its segments and its term file without syncing their directory. */
+    void syncLogDirectory() throws IOException {
+        fileSystem.syncDirectory(logDirectory);
+    }
+
+    /** Throws if the disk has failed or is full. */
+    void probeDisk() throws IOException {
+        Path probeFile = storageDirectory.resolve("probe");
+        files.replaceFile(probeFile, new byte[FileSystem.BLOCK_SIZE]);
+        fileSystem.deleteIfExists(probeFile);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (lockFile != null) {
+            lockFile.close();
+        }
+    }
+
+    private MemberStatus readStatus() throws IOException {
+        StorageState state = readStorageState();
+        fileSystem.createDirectories(logDirectory);
+        Position snapshotPosition = snapshots.recoverSnapshot();
+        Position lastPosition = LogRecovery.recoverLog(fileSystem, logDirectory, snapshotPosition);
+        long term = fileSystem.exists(termFile) ? readTerm() : 0;
+        // Membership is static, and this cached copy can refer to an entry that recovery has truncated.
+        fileSystem.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
+        fileSystem.syncDirectory(storageDirectory);
+        fileSystem.syncDirectory(config.directory());
+        return new MemberStatus(state, Math.max(term, lastPosition.term()), lastPosition, snapshotPosition);
+    }
+
+    private StorageState readStorageState() throws IOException {
+        if (!fileSystem.exists(identityFile)) {
+            return listDamagedNumbers().isEmpty() ? StorageState.UNINITIALIZED : StorageState.DAMAGED;
+        }
+        QuorumIdentity identity = IDENTITY_CODEC.decode(DurableFiles.readChecksummedFile(identityFile));
+        if (!identity.equals(config.getIdentity())) {
+            throw new IOException(
+                    "The directory belongs to " + identity + ", but the configuration has " + config.getIdentity());
+        }
+        if (!fileSystem.exists(termFile)) {
+            throw new MalformedDataException(termFile + " is missing");
+        }
+        return StorageState.INTACT;
+    }
+
+    private long readTerm() throws IOException {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(termFile, StandardCharsets.ISO_8859_1)) {
+            properties.load(reader);
+            return Long.parseLong(properties.getProperty("term", ""));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedDataException(termFile + " has no valid term", e);
+        }
+    }
+
+    private List<Integer> listDamagedNumbers() throws IOException {
+        return fileSystem.listDirectory(config.directory()).stream()
+                .filter(name -> name.matches(DAMAGED_PREFIX + "[1-9]\\d{0,8}"))
+                .map(name -> Integer.parseInt(name.substring(DAMAGED_PREFIX.length())))
+                .sorted()
+                .toList();
+    }
+
+    private Path getDamagedDirectory(int number) {
+        return config.directory().resolve(DAMAGED_PREFIX + number);
+    }
+}

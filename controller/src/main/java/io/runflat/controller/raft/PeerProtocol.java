@@ -1,0 +1,43 @@
+package io.runflat.controller.raft;
+
+import io.runflat.common.codec.MessageCodec;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between members. A payload is a Ratis protobuf message or an encoded {@link MemberStatus}. */
+final class PeerProtocol {
+    static final String SERVICE_NAME = "raft";
+    static final MessageCodec<Request> REQUEST_CODEC = MessageCodec.create(Request.class);
+    static final MessageCodec<Response> RESPONSE_CODEC = MessageCodec.create(Response.class);
+    static final MessageCodec<MemberStatus> STATUS_CODEC = MessageCodec.create(MemberStatus.class);
+
+    /** Each lane has its own connection and handler thread, so a slow request delays only its own lane. */
+    enum Lane {
+        STATUS,
+        ELECTION,
+        REPLICATION
+    }
+
+    enum Method {
+        GET_STATUS(Lane.STATUS),
+        REQUEST_VOTE(Lane.ELECTION),
+        START_ELECTION(Lane.ELECTION),
+        APPEND_ENTRIES(Lane.REPLICATION),
+        INSTALL_SNAPSHOT(Lane.REPLICATION);
+
+        private final Lane lane;
+
+        Method(Lane lane) {
+            this.lane = lane;
+        }
+
+        Lane getLane() {
+            return lane;
+        }
+    }
+
+    record Request(long callId, QuorumIdentity identity, int targetNodeId, Method method, byte[] payload) {}
+
+    record Response(long callId, @Nullable String error, byte[] payload) {}
+
+    private PeerProtocol() {}
+}

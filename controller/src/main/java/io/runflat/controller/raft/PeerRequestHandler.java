@@ -1,0 +1,87 @@
+package io.runflat.controller.raft;
+
+import io.runflat.controller.raft.PeerProtocol.Method;
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/** Passes requests to a running Ratis server, and ensures that each reply claims only durable state. */
+final class PeerRequestHandler implements PeerServer.Handler {
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final MemberDirectory directory;
+    private final VoteFilter voteFilter;
+    private final FailureReporter failures;
+
+    /** The last term of an append for which the term file is known to be durable. Belongs to the replication lane. */
+    private long syncedTerm;
+
+    PeerRequestHandler(
+            RaftServer.Division division, MemberDirectory directory, VoteFilter voteFilter, FailureReporter failures) {
+        this.server = division.getRaftServer();
+        this.division = division;
+        this.directory = directory;
+        this.voteFilter = voteFilter;
+        this.failures = failures;
+    }
+
+    @Override
+    public byte[] handleRequest(Method method, byte[] payload) throws IOException {
+        return switch (method) {
+            case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray();
+            case START_ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload)).toByteArray();
+            case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+            case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
+            case GET_STATUS -> throw new IllegalArgumentException("Ratis does not answer " + method);
+        };
+    }
+
+    private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        voteFilter.checkCandidate(request);
+        RequestVoteReplyProto reply = server.requestVote(request);
+        if (!request.getPreVote()) {
+            failures.runDiskOperation(directory::syncLogDirectory);
+        }
+        // A candidate ignores voters that report an empty log, so one survivor could never rebuild two wiped members.
+        // The gate subsumes that check.
+        return reply.toBuilder().clearLastEntry().build();
+    }
+
+    /**
+     * Ratis waits for the sync of new entries only, but a former leader can match the request with entries that are
+     * still queued for its disk. So the reply's match index is limited to the flush index.
+     */
+    private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            return reply;
+        }
+        if (request.getLeaderTerm() > syncedTerm) {
+            failures.runDiskOperation(directory::syncLogDirectory);
+            syncedTerm = request.getLeaderTerm();
+        }
+        long previousIndex = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : RaftLog.INVALID_LOG_INDEX;
+        long matchIndex = Math.min(previousIndex + request.getEntriesCount(), division.getRaftLog().getFlushIndex());
+        return reply.toBuilder().setMatchIndex(matchIndex).build();
+    }
+
+    private InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
+        try {
+            return directory
+                    .getSnapshots()
+                    .installChunk(chunk.getRequestIndex() == 0, chunk.getDone(), () -> server.installSnapshot(request));
+        } catch (IOException e) {
+            // Ratis reports an out-of-order chunk and a full disk with the same exception type.
+            failures.runDiskOperation(directory::probeDisk);
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.runflat.controller.raft;
+
+import io.runflat.common.Endpoint;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The static membership of the controller quorum, as seen by the member {@code nodeId}.
+ *
+ * @param voters the endpoint of each member by node ID, including this one; only the endpoints may ever change
+ * @param directory holds this member's log and snapshots
+ */
+public record QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory) {
+    public QuorumConfig {
+        voters = Collections.unmodifiableMap(new TreeMap<>(voters));
+        directory = directory.toAbsolutePath().normalize();
+        if (!voters.containsKey(nodeId)) {
+            throw new IllegalArgumentException(
+                    "node.id " + nodeId + " is not among the IDs of controller.quorum.voters " + voters.keySet());
+        }
+    }
+
+    List<Integer> getPeerIds() {
+        return voters.keySet().stream().filter(id -> id != nodeId).toList();
+    }
+
+    QuorumIdentity getIdentity() {
+        return new QuorumIdentity(clusterId, List.copyOf(voters.keySet()));
+    }
+}

@@ -1,0 +1,224 @@
+package io.runflat.controller.raft;
+
+import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
+import io.runflat.common.file.FileSystem;
+import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.controller.raft.MemberStatus.StorageState;
+import io.runflat.controller.raft.PeerProtocol.Method;
+import io.runflat.controller.raft.StartupGate.Bounds;
+import io.runflat.transport.Transport;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The lifecycle of one member, run by its supervisor thread: recover the storage, wait for the {@link StartupGate},
+ * start Ratis, catch up, and monitor it until the stop signal.
+ */
+final class QuorumMember {
+    private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
+    private static final long POLL_INTERVAL_MS = 25;
+    private static final long DISK_PROBE_INTERVAL_MS = 1_000;
+    private static final long SHUTDOWN_STEP_TIMEOUT_MS = 500;
+
+    private final QuorumConfig config;
+    private final Transport transport;
+    private final Clock clock;
+    private final StartupGate gate;
+    private final ListenerDispatcher dispatcher;
+    private final FailureReporter failures;
+    private final MemberDirectory directory;
+    private final PeerClient client;
+    private final PeerServer peerServer;
+    private final PeerStatusPoller poller;
+    private final VoteFilter voteFilter = new VoteFilter();
+    private final MetadataStateMachine stateMachine;
+    private final TransportServerRpc rpc;
+
+    private volatile StorageState storageState = StorageState.UNINITIALIZED;
+    private volatile Supplier<MemberStatus> statusSupplier = () -> {
+        throw new IllegalStateException("The member is recovering its storage");
+    };
+    private volatile PeerServer.Handler raftHandler = (_, _) -> {
+        throw new IOException("The member is waiting for the status of its peers");
+    };
+    private volatile @Nullable EntryWriter writer;
+    private boolean caughtUp;
+
+    QuorumMember(
+            QuorumConfig config,
+            Transport transport,
+            FileSystem fileSystem,
+            EventLoop networkLoop,
+            StartupGate gate,
+            ListenerDispatcher dispatcher,
+            FailureReporter failures) {
+        this.config = config;
+        this.transport = transport;
+        this.clock = networkLoop.getClock();
+        this.gate = gate;
+        this.dispatcher = dispatcher;
+        this.failures = failures;
+        directory = new MemberDirectory(config, fileSystem);
+        client = new PeerClient(config, transport, networkLoop);
+        peerServer = new PeerServer(config, networkLoop, this::handleRequest);
+        poller = new PeerStatusPoller(config.getPeerIds(), client, gate, clock);
+        stateMachine = new MetadataStateMachine(directory, dispatcher, failures);
+        rpc = new TransportServerRpc(client, directory, voteFilter, failures);
+    }
+
+    /** Thread-safe. Before Ratis runs, this member leads no term, so the entry is dropped. */
+    void appendEntry(long term, byte[] entry) {
+        EntryWriter currentWriter = writer;
+        if (currentWriter != null) {
+            currentWriter.appendEntry(term, entry);
+        }
+    }
+
+    void runUntilStopped() throws IOException, InterruptedException {
+        try (directory) {
+            peerServer.registerService(transport);
+            MemberStatus recovered = directory.recoverStorage();
+            storageState = recovered.storageState();
+            statusSupplier = () ->
+                    new MemberStatus(storageState, recovered.term(), recovered.lastPosition(), recovered.appliedPosition());
+            poller.pollPeers(recovered);
+            // Building loads Ratis's classes while the peers answer. It does not open the storage.
+            try (RaftServer server = buildServer()) {
+                if (waitForGate(recovered)) {
+                    server.start();
+                    superviseServer(server.getDivision(RatisIds.GROUP_ID), recovered);
+                }
+            }
+        } finally {
+            client.close();
+            peerServer.close(SHUTDOWN_STEP_TIMEOUT_MS);
+        }
+    }
+
+    private RaftServer buildServer() throws IOException {
+        List<RaftPeer> peers = config.voters().keySet().stream()
+                .map(id -> RaftPeer.newBuilder().setId(RatisIds.toPeerId(id)).build())
+                .toList();
+        return RaftServer.newBuilder()
+                .setServerId(RatisIds.toPeerId(config.nodeId()))
+                .setGroup(RaftGroup.valueOf(RatisIds.GROUP_ID, peers))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.createProperties(directory.getStorageDirectory()))
+                .setParameters(TransportRpcType.createParameters(rpc))
+                .setStateMachine(stateMachine)
+                .build();
+    }
+
+    /** Returns false if the member stops first. */
+    private boolean waitForGate(MemberStatus recovered) throws IOException, InterruptedException {
+        do {
+            poller.pollPeers(recovered);
+            Bounds bounds = gate.computeBounds(recovered, clock.getMonotonicMs());
+            if (bounds != null) {
+                LOG.info("Joining the quorum with {} and {}", recovered, bounds);
+                directory.writeTerm(bounds.term());
+                applyBounds(bounds, recovered.lastPosition());
+                return true;
+            }
+        } while (!failures.waitForStop(POLL_INTERVAL_MS));
+        return false;
+    }
+
+    /** A member that holds the bound is marked intact before it votes, so a crash during formation cannot block it. */
+    private void applyBounds(Bounds bounds, Position durablePosition) throws IOException {
+        caughtUp = Positions.isAtLeast(durablePosition, bounds.position());
+        if (caughtUp && storageState != StorageState.INTACT) {
+            directory.markIntact();
+            storageState = StorageState.INTACT;
+        }
+        voteFilter.setMinimumPosition(caughtUp ? Position.NONE : bounds.position());
+    }
+
+    private void superviseServer(RaftServer.Division division, MemberStatus recovered)
+            throws IOException, InterruptedException {
+        EntryWriter entryWriter = new EntryWriter(division);
+        LeaderWatchdog watchdog = new LeaderWatchdog(division, rpc, client);
+        writer = entryWriter;
+        statusSupplier = () -> readStatus(division);
+        raftHandler = new PeerRequestHandler(division, directory, voteFilter, failures);
+        CompletableFuture<?> snapshot = CompletableFuture.completedFuture(null);
+        long nextProbeTimeMs = clock.getMonotonicMs() + DISK_PROBE_INTERVAL_MS;
+        try {
+            while (!failures.waitForStop(POLL_INTERVAL_MS)) {
+                if (!division.getInfo().isAlive()) {
+                    throw new IOException("Ratis has shut down after an error; see the preceding log messages");
+                }
+                long nowMs = clock.getMonotonicMs();
+                dispatcher.publishLeader(division.getInfo());
+                watchdog.checkDiskProgress(nowMs);
+                if (!caughtUp) {
+                    checkCatchUp(recovered, nowMs);
+                }
+                if (stateMachine.isSnapshotDue() && snapshot.isDone()) {
+                    snapshot = entryWriter.requestSnapshot();
+                }
+                if (division.getInfo().getLeaderId() != null) {
+                    nextProbeTimeMs = nowMs + DISK_PROBE_INTERVAL_MS;
+                } else if (nowMs >= nextProbeTimeMs) {
+                    // Ratis only logs a failure to write its term file during an election.
+                    directory.probeDisk();
+                    nextProbeTimeMs = clock.getMonotonicMs() + DISK_PROBE_INTERVAL_MS;
+                }
+            }
+            handOverLeadership(division, watchdog);
+        } finally {
+            entryWriter.close();
+        }
+    }
+
+    private void checkCatchUp(MemberStatus recovered, long nowMs) throws IOException {
+        poller.pollPeers(recovered);
+        Bounds bounds = gate.computeBounds(recovered, nowMs);
+        if (bounds != null) {
+            applyBounds(bounds, Positions.fromTermIndex(stateMachine.getLastAppliedTermIndex()));
+        }
+    }
+
+    /** Saves the peers an election timeout. The member keeps running briefly, since the successor may need its vote. */
+    private void handOverLeadership(RaftServer.Division division, LeaderWatchdog watchdog) throws InterruptedException {
+        if (division.getInfo().isLeader() && !config.getPeerIds().isEmpty()) {
+            CompletableFuture<?> transfer = watchdog.transferLeadership();
+            long deadlineMs = clock.getMonotonicMs() + SHUTDOWN_STEP_TIMEOUT_MS;
+            while (!transfer.isCompletedExceptionally() && !hasRemoteLeader(division) && clock.getMonotonicMs() < deadlineMs) {
+                TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MS);
+            }
+        }
+    }
+
+    private static boolean hasRemoteLeader(RaftServer.Division division) {
+        return !division.getInfo().isLeader() && division.getInfo().getLeaderId() != null;
+    }
+
+    private MemberStatus readStatus(RaftServer.Division division) {
+        // Read before the position, which the intact state vouches for; the log before the snapshot that replaces it.
+        StorageState state = storageState;
+        Position logPosition = Positions.fromTermIndex(division.getRaftLog().getLastEntryTermIndex());
+        return new MemberStatus(
+                state,
+                division.getInfo().getCurrentTerm(),
+                Positions.getHigher(logPosition, directory.getSnapshots().getCoveredPosition()),
+                Positions.fromTermIndex(stateMachine.getLastAppliedTermIndex()));
+    }
+
+    private byte[] handleRequest(Method method, byte[] payload) throws IOException {
+        return method == Method.GET_STATUS
+                ? PeerProtocol.STATUS_CODEC.encode(statusSupplier.get())
+                : raftHandler.handleRequest(method, payload);
+    }
+}

@@ -1,0 +1,137 @@
+package io.runflat.controller.raft;
+
+import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.controller.raft.MemberStatus.StorageState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives upper bounds on the votes and acknowledgments that a starting member may have lost with an empty or old disk.
+ * Thread-safe; does no I/O and reads no clock. The first row that matches decides:
+ *
+ * <pre>
+ * members that answer   condition                          bounds from         delay
+ * all                   all are empty, none is damaged     statuses            none
+ * all                   a majority is intact               statuses            none
+ * some                  intact peers meet every quorum     statuses            FALLBACK_DELAY_MS
+ * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after a witness
+ * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after a witness
+ * </pre>
+ */
+final class StartupGate {
+    /** Outlasts elections that are in progress, and lets slow peers and brokers answer. */
+    static final long FALLBACK_DELAY_MS = 3_000;
+
+    static final long STATUS_EXPIRY_MS = 2_000;
+
+    /** Skips the terms that an unreachable peer may have reached with this member's lost votes. */
+    static final long TERM_MARGIN = 100;
+
+    /**
+     * @param term the member accepts no leader below this term and votes only above it
+     * @param position the member supports no candidate, itself included, whose log ends below this position
+     */
+    record Bounds(long term, Position position) {}
+
+    private enum Evidence {
+        INSUFFICIENT,
+        ALL_MEMBERS,
+        QUORUM_INTERSECTION,
+        BROKER_WITNESSES
+    }
+
+    private record ReceivedStatus(MemberStatus status, long receiveTimeMs) {}
+
+    private final int memberCount;
+    private final Map<Integer, ReceivedStatus> peerStatuses = new TreeMap<>();
+    private long highestTerm;
+    private Position highestAppliedPosition = Position.NONE;
+    private @Nullable Position highestWitness;
+    private Evidence evidence = Evidence.INSUFFICIENT;
+    private long evidenceChangeTimeMs;
+    private @Nullable Bounds bounds;
+
+    StartupGate(int memberCount) {
+        this.memberCount = memberCount;
+    }
+
+    /** {@code status} must answer a request that was sent after this member started. */
+    synchronized void addPeerStatus(int peerId, MemberStatus status, long nowMs) {
+        peerStatuses.put(peerId, new ReceivedStatus(status, nowMs));
+        highestTerm = Math.max(highestTerm, status.term());
+        highestAppliedPosition = Positions.getHigher(highestAppliedPosition, status.appliedPosition());
+    }
+
+    synchronized void addBrokerWitness(Position position) {
+        highestWitness = highestWitness == null ? position : Positions.getHigher(highestWitness, position);
+    }
+
+    /**
+     * Returns null until the evidence suffices. Afterwards the term stays fixed and the position can only decrease, for
+     * example when the only peer with an uncommitted suffix stops answering.
+     *
+     * @param localStatus this member's status as recovered from its disk
+     */
+    synchronized @Nullable Bounds computeBounds(MemberStatus localStatus, long nowMs) {
+        peerStatuses.values().removeIf(received -> nowMs - received.receiveTimeMs() >= STATUS_EXPIRY_MS);
+        List<MemberStatus> statuses = new ArrayList<>(List.of(localStatus));
+        peerStatuses.values().forEach(received -> statuses.add(received.status()));
+
+        Evidence currentEvidence = classifyEvidence(localStatus, statuses);
+        if (currentEvidence != evidence) {
+            evidence = currentEvidence;
+            evidenceChangeTimeMs = nowMs;
+        }
+        boolean delayElapsed = evidence == Evidence.ALL_MEMBERS || nowMs - evidenceChangeTimeMs >= FALLBACK_DELAY_MS;
+        if (evidence != Evidence.INSUFFICIENT && delayElapsed) {
+            Bounds derived = deriveBounds(localStatus, statuses);
+            bounds = bounds == null
+                    ? derived
+                    : new Bounds(bounds.term(), Positions.getLower(bounds.position(), derived.position()));
+        }
+        return bounds;
+    }
+
+    synchronized String describeEvidence() {
+        Map<Integer, MemberStatus> statuses = new TreeMap<>();
+        peerStatuses.forEach((peerId, received) -> statuses.put(peerId, received.status()));
+        return "answering peers " + statuses + ", highest broker witness " + highestWitness + ", bounds " + bounds;
+    }
+
+    private Evidence classifyEvidence(MemberStatus localStatus, List<MemberStatus> statuses) {
+        int majority = memberCount / 2 + 1;
+        boolean allAnswered = statuses.size() == memberCount;
+        long intactCount = statuses.stream().filter(MemberStatus::isIntact).count();
+        long intactPeerCount = intactCount - (localStatus.isIntact() ? 1 : 0);
+        if (allAnswered && (intactCount >= majority || statuses.stream().allMatch(StartupGate::isEmpty))) {
+            return Evidence.ALL_MEMBERS;
+        }
+        if (intactPeerCount > memberCount - majority) {
+            return Evidence.QUORUM_INTERSECTION;
+        }
+        boolean logMaySurvive = intactCount >= majority || (allAnswered && statuses.stream().anyMatch(StartupGate::hasIntactLog));
+        return logMaySurvive && highestWitness != null ? Evidence.BROKER_WITNESSES : Evidence.INSUFFICIENT;
+    }
+
+    private Bounds deriveBounds(MemberStatus localStatus, List<MemberStatus> statuses) {
+        long term = Math.max(highestTerm, localStatus.term());
+        Position position =
+                statuses.stream().map(MemberStatus::lastPosition).reduce(highestAppliedPosition, Positions::getHigher);
+        if (evidence == Evidence.BROKER_WITNESSES && highestWitness != null) {
+            return new Bounds(
+                    Math.max(term, highestWitness.term()) + TERM_MARGIN, Positions.getHigher(position, highestWitness));
+        }
+        return new Bounds(term, position);
+    }
+
+    private static boolean isEmpty(MemberStatus status) {
+        return status.storageState() != StorageState.DAMAGED && status.lastPosition().equals(Position.NONE);
+    }
+
+    private static boolean hasIntactLog(MemberStatus status) {
+        return status.isIntact() && !isEmpty(status);
+    }
+}
