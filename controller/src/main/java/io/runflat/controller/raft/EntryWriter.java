@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -11,7 +12,7 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.function.CheckedSupplier;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,38 +26,42 @@ final class EntryWriter {
 
     private final RaftServer.Division division;
     private final RaftServer server;
+    private final FailureReporter failures;
     private final ExecutorService executor;
-    private boolean closed;
+    private final AtomicBoolean snapshotPending = new AtomicBoolean();
     private long nextCallId;
 
     /** Once an entry of a term is refused, no later entry of that term may be appended. */
     private long refusedTerm;
 
-    EntryWriter(RaftServer.Division division) {
+    EntryWriter(RaftServer.Division division, FailureReporter failures) {
         this.division = division;
+        this.failures = failures;
         server = division.getRaftServer();
-        executor = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name("raft-" + server.getId() + "-writer").factory());
+        executor = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                .daemon()
+                .name("raft-" + server.getId() + "-writer")
+                .factory());
     }
 
     void appendEntry(long term, byte[] entry) {
         submitTask(() -> writeEntry(term, entry));
     }
 
-    /** Completes when the snapshot is written or the attempt has failed. */
-    CompletableFuture<?> requestSnapshot() {
-        return submitTask(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
-                RatisIds.toClientId(0), server.getId(), RatisIds.GROUP_ID, nextCallId++, REQUEST_TIMEOUT_MS, 1)));
+    /** Does nothing while an earlier request is pending. */
+    void requestSnapshot() {
+        if (snapshotPending.compareAndSet(false, true)) {
+            submitTask(this::triggerSnapshot);
+        }
     }
 
     synchronized void close() {
-        closed = true;
         executor.shutdown();
     }
 
-    private CompletableFuture<RaftClientReply> writeEntry(long term, byte[] entry) throws IOException {
+    private void writeEntry(long term, byte[] entry) throws IOException {
         if (term <= refusedTerm) {
-            return CompletableFuture.completedFuture(null);
+            return;
         }
         CompletableFuture<RaftClientReply> reply = server.submitClientRequestAsync(RaftClientRequest.newBuilder()
                 .setClientId(RatisIds.toClientId(term))
@@ -67,34 +72,52 @@ final class EntryWriter {
                 .setType(RaftClientRequest.writeRequestType())
                 .build());
         // Ratis appends or refuses before it returns. A later failure means that the leadership has ended.
-        if (!reply.isDone() || (!reply.isCompletedExceptionally() && reply.resultNow().isSuccess())) {
-            return reply;
+        if (reply.isDone()
+                && (reply.isCompletedExceptionally() || !reply.resultNow().isSuccess())) {
+            refusedTerm = term;
+            stepDown(
+                    term,
+                    reply.isCompletedExceptionally()
+                            ? reply.exceptionNow()
+                            : reply.resultNow().getException());
         }
-        refusedTerm = term;
-        if (!division.getInfo().isLeader() || division.getInfo().getCurrentTerm() != term) {
-            return reply;
-        }
-        Throwable cause = reply.isCompletedExceptionally() ? reply.exceptionNow() : reply.resultNow().getException();
-        LOG.warn("Stepping down in term {}, because an entry of {} bytes was refused", term, entry.length, cause);
-        return server.transferLeadershipAsync(new TransferLeadershipRequest(
-                RatisIds.toClientId(term), server.getId(), RatisIds.GROUP_ID, nextCallId++, null, REQUEST_TIMEOUT_MS));
     }
 
-    /** A task throws only while the server is closing, which {@link QuorumMember} detects. */
-    private synchronized CompletableFuture<?> submitTask(
-            CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> task) {
-        if (closed) {
-            return CompletableFuture.completedFuture(null);
+    private void stepDown(long term, Throwable cause) throws IOException {
+        if (division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == term) {
+            LOG.warn("Stepping down in term {}, because an entry was refused: {}", term, cause.getMessage());
+            var _ = server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    RatisIds.toClientId(term),
+                    server.getId(),
+                    RatisIds.GROUP_ID,
+                    nextCallId++,
+                    null,
+                    REQUEST_TIMEOUT_MS));
         }
-        return CompletableFuture.completedFuture(task)
-                .thenComposeAsync(
-                        supplier -> {
-                            try {
-                                return supplier.get();
-                            } catch (IOException e) {
-                                return CompletableFuture.failedFuture(e);
-                            }
-                        },
-                        executor);
+    }
+
+    private void triggerSnapshot() throws IOException {
+        long minimumEntryCount = 1;
+        SnapshotManagementRequest request = SnapshotManagementRequest.newCreate(
+                RatisIds.toClientId(0),
+                server.getId(),
+                RatisIds.GROUP_ID,
+                nextCallId++,
+                REQUEST_TIMEOUT_MS,
+                minimumEntryCount);
+        var _ = server.snapshotManagementAsync(request).whenComplete((_, _) -> snapshotPending.set(false));
+    }
+
+    private synchronized void submitTask(CheckedRunnable<IOException> task) {
+        if (executor.isShutdown()) {
+            return;
+        }
+        executor.execute(() -> {
+            try {
+                task.run();
+            } catch (Throwable failure) {
+                failures.reportFailure(failure);
+            }
+        });
     }
 }

@@ -133,30 +133,31 @@ final class FollowerAppender extends LogAppenderBase {
     private boolean sendEntries(@Nullable TermIndex previous, long nextIndex) throws IOException, InterruptedException {
         List<LogEntryProto> entries = matching ? readEntries(nextIndex) : List.of();
         long lastIndex = nextIndex - 1 + entries.size();
-        AppendEntriesRequestProto.Builder request = getLeaderState()
-                .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement())
-                .toBuilder();
+        AppendEntriesRequestProto.Builder request =
+                getLeaderState()
+                        .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement())
+                        .toBuilder();
         // Without a previous entry, Ratis's limit is one too high and could commit a conflicting entry.
         request.setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex));
         getFollower().updateLastRpcSendTime(entries.isEmpty());
-        AppendEntriesReplyProto reply =
-                AppendEntriesReplyProto.parseFrom(callFollower(Method.APPEND_ENTRIES, request.build().toByteArray()));
-        switch (reply.getResult()) {
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                callFollower(Method.APPEND_ENTRIES, request.build().toByteArray()));
+        return switch (reply.getResult()) {
             case SUCCESS -> {
                 matching = true;
                 getFollower().setNextIndex(lastIndex + 1);
                 advanceMatchIndex(reply.getMatchIndex());
-                return hasAppendEntries();
+                yield hasAppendEntries();
             }
             case INCONSISTENCY -> {
                 resetProgress(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
-                return reply.getNextIndex() < nextIndex;
+                yield reply.getNextIndex() < nextIndex;
             }
             default -> {
                 getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
-                return false;
+                yield false;
             }
-        }
+        };
     }
 
     private List<LogEntryProto> readEntries(long startIndex) throws RaftLogIOException {
@@ -177,7 +178,8 @@ final class FollowerAppender extends LogAppenderBase {
     private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
         // Verifies the checksum, so that corruption does not spread.
         snapshots.readSnapshot();
-        for (InstallSnapshotRequestProto request : newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+        for (InstallSnapshotRequestProto request :
+                newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
             InstallSnapshotReplyProto reply =
                     InstallSnapshotReplyProto.parseFrom(callFollower(Method.INSTALL_SNAPSHOT, request.toByteArray()));
             if (!reply.getServerReply().getSuccess()) {
@@ -235,7 +237,8 @@ final class FollowerAppender extends LogAppenderBase {
             return;
         }
         long nextIndex = getFollower().getNextIndex();
-        boolean logIsUnreadable = failure instanceof RaftLogIOException && nextIndex > snapshots.getCoveredPosition().index();
+        boolean logIsUnreadable = failure instanceof RaftLogIOException
+                && nextIndex > snapshots.getCoveredPosition().index();
         if (logIsUnreadable || failure instanceof MalformedDataException) {
             failures.reportFailure(failure);
         } else if (!failing) {

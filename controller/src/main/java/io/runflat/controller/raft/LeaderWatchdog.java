@@ -37,8 +37,9 @@ final class LeaderWatchdog {
 
     void checkDiskProgress(long nowMs) {
         long flushIndex = division.getRaftLog().getFlushIndex();
-        boolean followerIsAhead =
-                findSuccessor().filter(follower -> follower.getMatchIndex() > flushIndex).isPresent();
+        boolean followerIsAhead = findSuccessor()
+                .filter(follower -> follower.getMatchIndex() > flushIndex)
+                .isPresent();
         if (!followerIsAhead || flushIndex != lastFlushIndex) {
             lastFlushIndex = flushIndex;
             lastProgressTimeMs = nowMs;
@@ -55,7 +56,8 @@ final class LeaderWatchdog {
      */
     CompletableFuture<?> transferLeadership() {
         FollowerInfo successor = findSuccessor().orElse(null);
-        TermIndex matchedEntry = successor == null ? null : division.getRaftLog().getTermIndex(successor.getMatchIndex());
+        TermIndex matchedEntry =
+                successor == null ? null : division.getRaftLog().getTermIndex(successor.getMatchIndex());
         if (successor == null || matchedEntry == null) {
             return CompletableFuture.completedFuture(null);
         }

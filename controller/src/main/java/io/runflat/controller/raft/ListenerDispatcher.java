@@ -72,7 +72,9 @@ final class ListenerDispatcher {
             return nodeId;
         }
         RaftPeerId leader = info.getLeaderId();
-        return leader == null || RatisIds.toNodeId(leader) == nodeId ? MetadataLog.NO_LEADER : RatisIds.toNodeId(leader);
+        return leader == null || RatisIds.toNodeId(leader) == nodeId
+                ? MetadataLog.NO_LEADER
+                : RatisIds.toNodeId(leader);
     }
 
     private void submitEvent(Runnable event) {

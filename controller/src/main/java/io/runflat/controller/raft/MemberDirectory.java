@@ -52,7 +52,8 @@ final class MemberDirectory implements Closeable {
         files = new DurableFiles(fileSystem);
         storageDirectory = config.directory().resolve("raft");
         identityFile = storageDirectory.resolve("identity");
-        Path groupDirectory = storageDirectory.resolve(RatisIds.GROUP_ID.getUuid().toString());
+        Path groupDirectory =
+                storageDirectory.resolve(RatisIds.GROUP_ID.getUuid().toString());
         logDirectory = groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
         termFile = logDirectory.resolve("raft-meta");
         snapshots = new SnapshotStore(fileSystem, groupDirectory);

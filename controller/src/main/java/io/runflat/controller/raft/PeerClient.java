@@ -66,7 +66,8 @@ final class PeerClient {
     /** Blocks until the reply arrives. */
     <T> T callPeer(int peerId, Method method, MessageLite request, Parser<T> replyParser) throws IOException {
         try {
-            return replyParser.parseFrom(sendRequest(peerId, method, request.toByteArray()).get());
+            return replyParser.parseFrom(
+                    sendRequest(peerId, method, request.toByteArray()).get());
         } catch (ExecutionException e) {
             throw IOUtils.toIOException(e);
         } catch (InterruptedException e) {

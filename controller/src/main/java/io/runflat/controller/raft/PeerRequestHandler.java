@@ -35,10 +35,15 @@ final class PeerRequestHandler implements PeerServer.Handler {
     @Override
     public byte[] handleRequest(Method method, byte[] payload) throws IOException {
         return switch (method) {
-            case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray();
-            case START_ELECTION -> server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload)).toByteArray();
-            case APPEND_ENTRIES -> appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
-            case INSTALL_SNAPSHOT -> installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
+            case REQUEST_VOTE ->
+                requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray();
+            case START_ELECTION ->
+                server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
+                        .toByteArray();
+            case APPEND_ENTRIES ->
+                appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+            case INSTALL_SNAPSHOT ->
+                installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
             case GET_STATUS -> throw new IllegalArgumentException("Ratis does not answer " + method);
         };
     }
@@ -68,7 +73,8 @@ final class PeerRequestHandler implements PeerServer.Handler {
             syncedTerm = request.getLeaderTerm();
         }
         long previousIndex = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : RaftLog.INVALID_LOG_INDEX;
-        long matchIndex = Math.min(previousIndex + request.getEntriesCount(), division.getRaftLog().getFlushIndex());
+        long matchIndex = Math.min(
+                previousIndex + request.getEntriesCount(), division.getRaftLog().getFlushIndex());
         return reply.toBuilder().setMatchIndex(matchIndex).build();
     }
 

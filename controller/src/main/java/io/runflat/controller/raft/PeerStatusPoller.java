@@ -40,7 +40,10 @@ final class PeerStatusPoller {
                         gate.addPeerStatus(peerId, status, clock.getMonotonicMs());
                         errors.remove(peerId);
                     } else {
-                        errors.put(peerId, String.valueOf(JavaUtils.unwrapCompletionException(error).getMessage()));
+                        errors.put(
+                                peerId,
+                                String.valueOf(JavaUtils.unwrapCompletionException(error)
+                                        .getMessage()));
                     }
                     pendingPeerIds.remove(peerId);
                 });

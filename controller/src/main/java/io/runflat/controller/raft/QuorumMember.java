@@ -90,8 +90,8 @@ final class QuorumMember {
             peerServer.registerService(transport);
             MemberStatus recovered = directory.recoverStorage();
             storageState = recovered.storageState();
-            statusSupplier = () ->
-                    new MemberStatus(storageState, recovered.term(), recovered.lastPosition(), recovered.appliedPosition());
+            statusSupplier = () -> new MemberStatus(
+                    storageState, recovered.term(), recovered.lastPosition(), recovered.appliedPosition());
             poller.pollPeers(recovered);
             // Building loads Ratis's classes while the peers answer. It does not open the storage.
             try (RaftServer server = buildServer()) {
@@ -147,12 +147,11 @@ final class QuorumMember {
 
     private void superviseServer(RaftServer.Division division, MemberStatus recovered)
             throws IOException, InterruptedException {
-        EntryWriter entryWriter = new EntryWriter(division);
+        EntryWriter entryWriter = new EntryWriter(division, failures);
         LeaderWatchdog watchdog = new LeaderWatchdog(division, rpc, client);
         writer = entryWriter;
         statusSupplier = () -> readStatus(division);
         raftHandler = new PeerRequestHandler(division, directory, voteFilter, failures);
-        CompletableFuture<?> snapshot = CompletableFuture.completedFuture(null);
         long nextProbeTimeMs = clock.getMonotonicMs() + DISK_PROBE_INTERVAL_MS;
         try {
             while (!failures.waitForStop(POLL_INTERVAL_MS)) {
@@ -165,8 +164,8 @@ final class QuorumMember {
                 if (!caughtUp) {
                     checkCatchUp(recovered, nowMs);
                 }
-                if (stateMachine.isSnapshotDue() && snapshot.isDone()) {
-                    snapshot = entryWriter.requestSnapshot();
+                if (stateMachine.isSnapshotDue()) {
+                    entryWriter.requestSnapshot();
                 }
                 if (division.getInfo().getLeaderId() != null) {
                     nextProbeTimeMs = nowMs + DISK_PROBE_INTERVAL_MS;
@@ -195,7 +194,9 @@ final class QuorumMember {
         if (division.getInfo().isLeader() && !config.getPeerIds().isEmpty()) {
             CompletableFuture<?> transfer = watchdog.transferLeadership();
             long deadlineMs = clock.getMonotonicMs() + SHUTDOWN_STEP_TIMEOUT_MS;
-            while (!transfer.isCompletedExceptionally() && !hasRemoteLeader(division) && clock.getMonotonicMs() < deadlineMs) {
+            while (!transfer.isCompletedExceptionally()
+                    && !hasRemoteLeader(division)
+                    && clock.getMonotonicMs() < deadlineMs) {
                 TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MS);
             }
         }

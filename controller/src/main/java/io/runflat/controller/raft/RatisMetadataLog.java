@@ -47,7 +47,10 @@ public final class RatisMetadataLog implements MetadataLog {
     public void start(Listener listener) {
         Checks.checkState(!started, "The metadata log was already started");
         started = true;
-        Thread.ofPlatform().daemon().name("raft-" + config.nodeId() + "-supervisor").start(() -> runMember(listener));
+        Thread.ofPlatform()
+                .daemon()
+                .name("raft-" + config.nodeId() + "-supervisor")
+                .start(() -> runMember(listener));
     }
 
     /** An entry above 32 MiB, or too many uncommitted entries, end the leadership of {@code term}. */

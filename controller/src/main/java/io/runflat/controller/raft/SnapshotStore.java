@@ -67,7 +67,9 @@ final class SnapshotStore implements StateMachineStorage {
     /** @throws MalformedDataException if the snapshot is corrupt */
     synchronized @Nullable Snapshot readSnapshot() throws IOException {
         SingleFileSnapshotInfo info = latest;
-        return info == null ? null : CODEC.decode(DurableFiles.readChecksummedFile(info.getFile().getPath()));
+        return info == null
+                ? null
+                : CODEC.decode(DurableFiles.readChecksummedFile(info.getFile().getPath()));
     }
 
     /** Replaces the snapshot, unless an installed one already covers {@code covered}. */
@@ -141,7 +143,8 @@ final class SnapshotStore implements StateMachineStorage {
             if (matcher.matches() && (found == null || Long.parseLong(matcher.group(2)) > found.getIndex())) {
                 Path file = directory.resolve(name);
                 found = new SingleFileSnapshotInfo(
-                        new FileInfo(file, null), SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()));
+                        new FileInfo(file, null),
+                        SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()));
             }
         }
         return found;

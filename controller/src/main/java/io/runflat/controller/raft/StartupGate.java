@@ -112,7 +112,8 @@ final class StartupGate {
         if (intactPeerCount > memberCount - majority) {
             return Evidence.QUORUM_INTERSECTION;
         }
-        boolean logMaySurvive = intactCount >= majority || (allAnswered && statuses.stream().anyMatch(StartupGate::hasIntactLog));
+        boolean logMaySurvive =
+                intactCount >= majority || (allAnswered && statuses.stream().anyMatch(StartupGate::hasIntactLog));
         return logMaySurvive && highestWitness != null ? Evidence.BROKER_WITNESSES : Evidence.INSUFFICIENT;
     }
 
@@ -128,7 +129,8 @@ final class StartupGate {
     }
 
     private static boolean isEmpty(MemberStatus status) {
-        return status.storageState() != StorageState.DAMAGED && status.lastPosition().equals(Position.NONE);
+        return status.storageState() != StorageState.DAMAGED
+                && status.lastPosition().equals(Position.NONE);
     }
 
     private static boolean hasIntactLog(MemberStatus status) {

@@ -1,0 +1,78 @@
+package io.runflat.controller.raft;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
+import java.util.function.Function;
+
+/** Silently drops all messages in both directions while it is isolated. */
+final class IsolatableTransport implements Transport {
+    private final Transport delegate;
+    private volatile boolean isolated;
+
+    IsolatableTransport(Transport delegate) {
+        this.delegate = delegate;
+    }
+
+    void setIsolated(boolean isolated) {
+        this.isolated = isolated;
+    }
+
+    @Override
+    public Connection connect(Endpoint endpoint, String serviceName, EventLoop loop, ConnectionListener listener) {
+        return wrapConnection(delegate.connect(endpoint, serviceName, loop, wrapListener(listener)));
+    }
+
+    @Override
+    public void registerService(String serviceName, EventLoop loop, Function<Connection, ConnectionListener> acceptor) {
+        delegate.registerService(
+                serviceName, loop, connection -> wrapListener(acceptor.apply(wrapConnection(connection))));
+    }
+
+    private Connection wrapConnection(Connection connection) {
+        return new Connection() {
+            @Override
+            public ByteBuf allocateMessage(int expectedSize) {
+                return connection.allocateMessage(expectedSize);
+            }
+
+            @Override
+            public void send(ByteBuf message) {
+                if (isolated) {
+                    message.release();
+                } else {
+                    connection.send(message);
+                }
+            }
+
+            @Override
+            public boolean isWritable() {
+                return connection.isWritable();
+            }
+
+            @Override
+            public void close() {
+                connection.close();
+            }
+        };
+    }
+
+    private ConnectionListener wrapListener(ConnectionListener listener) {
+        return new ConnectionListener() {
+            @Override
+            public void onMessage(ByteBuf message) {
+                if (!isolated) {
+                    listener.onMessage(message);
+                }
+            }
+
+            @Override
+            public void onClosed(CloseCause cause) {
+                listener.onClosed(cause);
+            }
+        };
+    }
+}

@@ -1,0 +1,175 @@
+package io.runflat.controller.raft;
+
+import static io.runflat.controller.raft.TestQuorum.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.raft.TestMember.DiskState;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QuorumReplicationTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void retainsEntriesAcrossRestartOfAllMembers(int memberCount) throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, memberCount)) {
+            quorum.startAllMembers();
+            quorum.commitEntries(5);
+            quorum.waitUntilIntact();
+            quorum.killAllMembers();
+
+            quorum.startAllMembers();
+            assertThat(quorum.waitForLeader().getEntries()).hasSizeGreaterThanOrEqualTo(5);
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
+    void commitsPipelinedEntriesInCallOrderAndDropsThoseOfAnotherTerm() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            quorum.startAllMembers();
+            TestMember leader = quorum.waitForLeader();
+            long staleTerm = leader.getLeadership().term();
+            leader.appendEntry(staleTerm, "oversized", RatisSettings.MAX_ENTRY_BYTES + 2048);
+            leader.appendEntry(staleTerm, "after-refusal", 100);
+            waitUntil("a new term", () -> leader.getLeadership().term() > staleTerm && leader.isLeader());
+
+            long term = leader.getLeadership().term();
+            List<String> names =
+                    IntStream.range(0, 100).mapToObj(i -> "pipelined-" + i).toList();
+            leader.appendEntry(staleTerm, "stale", 100);
+            names.forEach(name -> leader.appendEntry(term, name, 100));
+            waitUntil("the last entry", () -> leader.getEntries().contains(names.getLast()));
+            assertThat(leader.getEntries()).isEqualTo(names);
+        }
+    }
+
+    @Test
+    void replacesKilledLeaderAndStoppedLeader() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            quorum.killMembers(quorum.commitEntries(3).getNodeId());
+            quorum.commitEntries(3);
+            quorum.startAllMembers();
+            quorum.assertConvergence();
+
+            quorum.stopMember(quorum.waitForLeader().getNodeId());
+            quorum.commitEntries(3);
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
+    void isolatedLeaderStepsDownAndLosesItsUncommittedEntry() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember oldLeader = quorum.commitEntries(3);
+            oldLeader.setIsolated(true);
+            oldLeader.appendEntry(oldLeader.getLeadership().term(), "uncommitted", 100);
+            waitUntil("the step-down", () -> !oldLeader.isLeader());
+            quorum.commitEntries(3);
+
+            oldLeader.setIsolated(false);
+            quorum.assertConvergence();
+            assertThat(oldLeader.getEntries()).doesNotContain("uncommitted");
+        }
+    }
+
+    @Test
+    void leaderWithStalledDiskLosesLeadership() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember stalled = quorum.commitEntries(3);
+            stalled.setDiskState(DiskState.STALLED);
+
+            assertThat(quorum.commitEntries(3)).isNotSameAs(stalled);
+            waitUntil("the step-down", () -> !stalled.isLeader());
+
+            stalled.setDiskState(DiskState.HEALTHY);
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
+    void commitsNothingWhileBothFollowerDisksAreStalled() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember leader = quorum.commitEntries(3);
+            List<TestMember> followers = quorum.getOtherIds(leader.getNodeId()).stream()
+                    .map(quorum::getMember)
+                    .toList();
+            followers.forEach(follower -> follower.setDiskState(DiskState.STALLED));
+            leader.appendEntry(leader.getLeadership().term(), "unsynced", 100);
+
+            // Longer than the request timeout, so the leader also sends the entry again.
+            Thread.sleep(2_500);
+            assertThat(leader.getEntries()).doesNotContain("unsynced");
+
+            followers.forEach(follower -> follower.setDiskState(DiskState.HEALTHY));
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
+    void installsSnapshotOnLaggingAndWipedMembersAfterPurge() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            int leaderId = quorum.commitEntries(3).getNodeId();
+            List<Integer> followerIds = quorum.getOtherIds(leaderId);
+            quorum.killMembers(followerIds.getFirst());
+            // Each large entry closes a segment and triggers a snapshot, which purges the closed segments.
+            quorum.commitEntry(20 << 20);
+            quorum.commitEntry(16 << 20);
+            quorum.commitEntries(3);
+            for (TestMember member : quorum.getRunningMembers()) {
+                quorum.waitUntilPurged(member.getNodeId());
+            }
+
+            TestMember lagging = quorum.startMember(followerIds.getFirst());
+            quorum.assertConvergence();
+            assertThat(lagging.isSnapshotLoaded()).isTrue();
+
+            quorum.killAllMembers();
+            quorum.wipeDisk(leaderId);
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+            assertThat(quorum.getRunningMembers()).allMatch(TestMember::isSnapshotLoaded);
+        }
+    }
+
+    @Test
+    void fullDiskIsFatalForThatMemberOnly() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember failed = quorum.commitEntries(3);
+            failed.setDiskState(DiskState.FULL);
+            failed.appendEntry(failed.getLeadership().term(), "unsynced", 100);
+
+            waitUntil("the fatal error", () -> !failed.getFatalErrors().isEmpty());
+            quorum.killMembers(failed.getNodeId());
+            assertThat(failed.getFatalErrors()).hasSize(1);
+            assertThat(failed.getFatalErrors().getFirst())
+                    .hasMessageContainingAll(
+                            quorum.getDirectory(failed.getNodeId()).toString(), "No space left");
+            quorum.commitEntries(1);
+            quorum.startAllMembers();
+            quorum.assertConvergence();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.runflat.controller.raft;
+
+import static io.runflat.controller.raft.TestQuorum.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.log.MetadataLog.Position;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class QuorumStartupTest {
+    /** Long enough for the gate's fallback and an election. */
+    private static final long FALLBACK_ELECTION_MS = StartupGate.FALLBACK_DELAY_MS + 1_500;
+
+    enum DiskLoss {
+        WIPED,
+        OLD_COPY
+    }
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void formsOnlyWithAllMembersAndSurvivesCrashDuringFormation() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startMember(1).addBrokerWitness(Position.NONE);
+            quorum.startMember(2).addBrokerWitness(Position.NONE);
+            quorum.assertNoLeaderFor(FALLBACK_ELECTION_MS);
+
+            quorum.startMember(3);
+            waitUntil(
+                    "the first member to pass the gate",
+                    () -> List.of(1, 2, 3).stream().anyMatch(quorum::isIntact));
+            quorum.killAllMembers();
+
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void followerCatchesUpUnderIdleLeaderAndThenCountsTowardMajority(DiskLoss loss) throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            int followerId = quorum.getOtherIds(formQuorumAndSaveDisks(quorum)).getFirst();
+            quorum.commitEntries(20);
+            quorum.assertConvergence();
+            quorum.killMembers(followerId);
+            loseDisk(quorum, followerId, loss);
+
+            quorum.startMember(followerId);
+            quorum.assertConvergence();
+
+            quorum.waitUntilIntact();
+            quorum.killMembers(quorum.getOtherIds(followerId).getFirst());
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void laggingMemberAndLostDiskElectNobodyWhileLeaderIsDown(DiskLoss loss) throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            int laggingId = quorum.getOtherIds(formQuorumAndSaveDisks(quorum)).getFirst();
+            quorum.killMembers(laggingId);
+            TestMember leader = quorum.commitEntries(5);
+            int lostId = 1 + 2 + 3 - laggingId - leader.getNodeId();
+            quorum.killAllMembers();
+            loseDisk(quorum, lostId, loss);
+
+            // The lagging member gets no useful witness, so only the other member's gate prevents its election.
+            quorum.startMember(laggingId).addBrokerWitness(Position.NONE);
+            quorum.startMember(lostId).addBrokerWitness(loss == DiskLoss.WIPED ? Position.NONE : leader.getPosition());
+            quorum.assertNoLeaderFor(FALLBACK_ELECTION_MS);
+
+            quorum.startMember(leader.getNodeId());
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    @Test
+    void restartSucceedsWithOneMemberPermanentlyDown() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            quorum.killMembers(quorum.commitEntries(3).getNodeId());
+            TestMember leader = quorum.commitEntries(3);
+            quorum.killMembers(leader.getNodeId());
+
+            quorum.startMember(leader.getNodeId()).addBrokerWitness(leader.getPosition());
+            TestMember newLeader = quorum.commitEntries(3);
+            quorum.assertConvergence();
+            assertThat(newLeader.getPosition().term())
+                    .isGreaterThan(leader.getPosition().term() + StartupGate.TERM_MARGIN);
+        }
+    }
+
+    @Test
+    void oneSurvivorRebuildsTwoWipedMembers() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember survivor = quorum.commitEntry((int) MetadataStateMachine.SNAPSHOT_INTERVAL_BYTES);
+            quorum.waitForSnapshot(survivor.getNodeId());
+            quorum.killAllMembers();
+            for (int nodeId : quorum.getOtherIds(survivor.getNodeId())) {
+                quorum.wipeDisk(nodeId);
+            }
+
+            quorum.startAllMembers();
+            quorum.getRunningMembers().forEach(member -> member.addBrokerWitness(survivor.getPosition()));
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    /** Returns the ID of the leader after the restart. */
+    private static int formQuorumAndSaveDisks(TestQuorum quorum) throws Exception {
+        quorum.startAllMembers();
+        quorum.waitUntilIntact();
+        quorum.commitEntries(3);
+        quorum.killAllMembers();
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            quorum.saveDisk(nodeId);
+        }
+        quorum.startAllMembers();
+        int leaderId = quorum.commitEntries(1).getNodeId();
+        quorum.assertConvergence();
+        return leaderId;
+    }
+
+    private static void loseDisk(TestQuorum quorum, int nodeId, DiskLoss loss) throws Exception {
+        switch (loss) {
+            case WIPED -> quorum.wipeDisk(nodeId);
+            case OLD_COPY -> quorum.restoreDisk(nodeId);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.runflat.controller.raft;
+
+import static io.runflat.controller.raft.StartupGate.FALLBACK_DELAY_MS;
+import static io.runflat.controller.raft.StartupGate.TERM_MARGIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.controller.raft.MemberStatus.StorageState;
+import io.runflat.controller.raft.StartupGate.Bounds;
+import org.junit.jupiter.api.Test;
+
+class StartupGateTest {
+    private static final MemberStatus EMPTY =
+            new MemberStatus(StorageState.UNINITIALIZED, 0, Position.NONE, Position.NONE);
+    private static final MemberStatus DAMAGED = new MemberStatus(StorageState.DAMAGED, 0, Position.NONE, Position.NONE);
+    private static final long LONG_WAIT_MS = 10 * FALLBACK_DELAY_MS;
+
+    private StartupGate gate = new StartupGate(3);
+    private long nowMs;
+
+    @Test
+    void singleMemberNeedsNoEvidence() {
+        assertThat(new StartupGate(1).computeBounds(EMPTY, 0)).isEqualTo(new Bounds(0, Position.NONE));
+        assertThat(new StartupGate(1).computeBounds(createStatus(4, 9), 0)).isEqualTo(createBounds(4, 4, 9));
+    }
+
+    @Test
+    void formationNeedsAllMembers() {
+        gate.addBrokerWitness(Position.NONE);
+        assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY)).isNull();
+        assertThat(pollFor(0, EMPTY, EMPTY, EMPTY)).isEqualTo(new Bounds(0, Position.NONE));
+    }
+
+    @Test
+    void formationResumesAfterOneMemberPassedGate() {
+        MemberStatus candidate = new MemberStatus(StorageState.INTACT, 1, Position.NONE, Position.NONE);
+        assertThat(pollFor(0, EMPTY, candidate, EMPTY)).isEqualTo(new Bounds(1, Position.NONE));
+    }
+
+    @Test
+    void damagedMemberPreventsFormation() {
+        gate.addBrokerWitness(Position.NONE);
+        MemberStatus intactButEmpty = new MemberStatus(StorageState.INTACT, 0, Position.NONE, Position.NONE);
+        assertThat(pollFor(LONG_WAIT_MS, EMPTY, DAMAGED, EMPTY)).isNull();
+        assertThat(pollFor(LONG_WAIT_MS, DAMAGED, DAMAGED, intactButEmpty)).isNull();
+    }
+
+    @Test
+    void allStatusesGiveHighestTermAndPositionWithoutDelay() {
+        MemberStatus candidate = new MemberStatus(StorageState.INTACT, 7, new Position(2, 50), Position.NONE);
+        assertThat(pollFor(0, EMPTY, createStatus(3, 20), candidate)).isEqualTo(createBounds(7, 3, 20));
+    }
+
+    @Test
+    void witnessOfAnotherFormationDoesNotBlockCompleteQuorum() {
+        gate.addBrokerWitness(new Position(90, 900));
+        assertThat(pollFor(0, createStatus(1, 5), createStatus(1, 5), createStatus(1, 4)))
+                .isEqualTo(createBounds(1, 1, 5));
+    }
+
+    @Test
+    void missingPeerRequiresWitnessAndDelay() {
+        MemberStatus local = createStatus(2, 10);
+        MemberStatus peer = createStatus(2, 12);
+        assertThat(pollFor(LONG_WAIT_MS, local, peer)).isNull();
+
+        gate.addBrokerWitness(Position.NONE);
+        assertThat(pollFor(FALLBACK_DELAY_MS - 200, local, peer)).isNull();
+        gate.addBrokerWitness(new Position(3, 15));
+        gate.addBrokerWitness(new Position(2, 11));
+        assertThat(pollFor(200, local, peer)).isEqualTo(createBounds(3 + TERM_MARGIN, 3, 15));
+    }
+
+    @Test
+    void delayStartsWhenMajorityAnswers() {
+        gate.addBrokerWitness(Position.NONE);
+        assertThat(pollFor(LONG_WAIT_MS, createStatus(2, 10))).isNull();
+        assertThat(pollFor(FALLBACK_DELAY_MS - 200, createStatus(2, 10), createStatus(2, 10)))
+                .isNull();
+    }
+
+    @Test
+    void knownLossAndMissingPeerAreNeverEnough() {
+        gate.addBrokerWitness(Position.NONE);
+        assertThat(pollFor(LONG_WAIT_MS, EMPTY, createStatus(2, 10))).isNull();
+        assertThat(pollFor(LONG_WAIT_MS, createStatus(2, 10), DAMAGED)).isNull();
+    }
+
+    @Test
+    void singleSurvivorMustReachWitness() {
+        assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY, createStatus(2, 10))).isNull();
+        gate.addBrokerWitness(new Position(2, 11));
+        assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY, createStatus(2, 10)))
+                .isEqualTo(createBounds(2 + TERM_MARGIN, 2, 11));
+    }
+
+    @Test
+    void lostPeerLowersPositionOnlyToWhatItHadApplied() {
+        MemberStatus local = createStatus(2, 10);
+        MemberStatus leader = new MemberStatus(StorageState.INTACT, 2, new Position(2, 20), new Position(2, 15));
+        gate.addBrokerWitness(Position.NONE);
+        assertThat(pollFor(0, local, local, leader)).isEqualTo(createBounds(2, 2, 20));
+        assertThat(pollFor(LONG_WAIT_MS, local, local)).isEqualTo(createBounds(2, 2, 15));
+    }
+
+    @Test
+    void boundsDoNotFollowAdvancingLeader() {
+        assertThat(pollFor(0, EMPTY, createStatus(2, 20), createStatus(2, 20))).isEqualTo(createBounds(2, 2, 20));
+        assertThat(pollFor(0, EMPTY, createStatus(3, 30), createStatus(3, 30))).isEqualTo(createBounds(2, 2, 20));
+    }
+
+    @Test
+    void threeIntactPeersOfFiveNeedNoWitness() {
+        gate = new StartupGate(5);
+        MemberStatus peer = createStatus(2, 10);
+        assertThat(pollFor(LONG_WAIT_MS, EMPTY, peer, peer, EMPTY)).isNull();
+        assertThat(pollFor(FALLBACK_DELAY_MS - 200, EMPTY, peer, peer, createStatus(2, 11)))
+                .isNull();
+        assertThat(pollFor(200, EMPTY, peer, peer, createStatus(2, 11))).isEqualTo(createBounds(2, 2, 11));
+    }
+
+    /** Reports the statuses every 100 ms, from now until {@code durationMs} has elapsed, and returns the last result. */
+    private Bounds pollFor(long durationMs, MemberStatus local, MemberStatus... peers) {
+        Bounds bounds = null;
+        for (long endMs = nowMs + durationMs; nowMs <= endMs; nowMs += 100) {
+            for (int peerId = 0; peerId < peers.length; peerId++) {
+                gate.addPeerStatus(peerId, peers[peerId], nowMs);
+            }
+            bounds = gate.computeBounds(local, nowMs);
+        }
+        return bounds;
+    }
+
+    private static MemberStatus createStatus(long term, long lastIndex) {
+        return new MemberStatus(StorageState.INTACT, term, new Position(term, lastIndex), Position.NONE);
+    }
+
+    private static Bounds createBounds(long term, long positionTerm, long positionIndex) {
+        return new Bounds(term, new Position(positionTerm, positionIndex));
+    }
+}

@@ -1,0 +1,163 @@
+package io.runflat.controller.raft;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.runflat.common.file.DiskFullException;
+import io.runflat.common.file.FileSystem;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.storage.file.LocalFileSystem;
+import io.runflat.transport.netty.NettyEventLoop;
+import io.runflat.transport.netty.NettyTransport;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/** One run of a member, from start to stop. Its replicated state is the list of committed entry names. */
+final class TestMember implements MetadataLog.Listener {
+    enum DiskState {
+        HEALTHY,
+        STALLED,
+        FULL
+    }
+
+    record Leadership(long term, int leaderId) {}
+
+    private final int nodeId;
+    private final NettyEventLoop controllerLoop;
+    private final NettyEventLoop networkLoop;
+    private final NettyTransport nettyTransport;
+    private final IsolatableTransport transport;
+    private final RatisMetadataLog log;
+    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    private final List<Leadership> leaderships = new CopyOnWriteArrayList<>(List.of(new Leadership(0, -1)));
+    private volatile List<String> entries = new CopyOnWriteArrayList<>();
+    private volatile Position position = Position.NONE;
+    private volatile boolean snapshotLoaded;
+    private volatile DiskState diskState = DiskState.HEALTHY;
+
+    TestMember(QuorumConfig config) {
+        nodeId = config.nodeId();
+        controllerLoop = NettyEventLoop.start("controller-" + nodeId, (_, error) -> fatalErrors.add(error));
+        networkLoop = NettyEventLoop.start("network-" + nodeId, (_, error) -> fatalErrors.add(error));
+        nettyTransport = new NettyTransport(config.clusterId(), ByteBufAllocator.DEFAULT);
+        transport = new IsolatableTransport(nettyTransport);
+        log = new RatisMetadataLog(
+                config, transport, createFileSystem(), controllerLoop, networkLoop, fatalErrors::add);
+        controllerLoop.execute(() -> log.start(this));
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    List<String> getEntries() {
+        return List.copyOf(entries);
+    }
+
+    Position getPosition() {
+        return position;
+    }
+
+    Leadership getLeadership() {
+        return leaderships.getLast();
+    }
+
+    List<Leadership> getLeadershipHistory() {
+        return leaderships;
+    }
+
+    boolean isLeader() {
+        return getLeadership().leaderId() == nodeId;
+    }
+
+    boolean isSnapshotLoaded() {
+        return snapshotLoaded;
+    }
+
+    List<Throwable> getFatalErrors() {
+        return fatalErrors;
+    }
+
+    void setDiskState(DiskState diskState) {
+        this.diskState = diskState;
+    }
+
+    void setIsolated(boolean isolated) {
+        transport.setIsolated(isolated);
+    }
+
+    void acceptChannel(Channel channel) {
+        nettyTransport.acceptChannel(channel);
+    }
+
+    /** The entry is {@code name}, padded with zeros to {@code size} bytes. */
+    void appendEntry(long term, String name, int size) {
+        byte[] entry = Arrays.copyOf(name.getBytes(StandardCharsets.US_ASCII), Math.max(size, name.length()));
+        controllerLoop.execute(() -> log.append(term, entry));
+    }
+
+    void addBrokerWitness(Position witness) {
+        controllerLoop.execute(() -> log.addBrokerWitness(1, witness));
+    }
+
+    void requestStop() {
+        diskState = DiskState.HEALTHY;
+        controllerLoop.execute(log::close);
+    }
+
+    void waitForStop() {
+        log.getTerminationFuture().orTimeout(60, TimeUnit.SECONDS).join();
+        networkLoop.close();
+        controllerLoop.close();
+    }
+
+    @Override
+    public void onCommit(Position committed, byte[] entry) {
+        if (committed.index() <= position.index() || committed.term() < position.term()) {
+            throw new AssertionError(committed + " was delivered after " + position);
+        }
+        position = committed;
+        entries.add(new String(entry, StandardCharsets.US_ASCII).trim());
+    }
+
+    @Override
+    public void onSnapshot(Position included, byte[] snapshot) {
+        position = included;
+        snapshotLoaded = true;
+        entries = new CopyOnWriteArrayList<>(
+                new String(snapshot, StandardCharsets.US_ASCII).lines().toList());
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+        return String.join("\n", entries).getBytes(StandardCharsets.US_ASCII);
+    }
+
+    @Override
+    public void onLeaderChange(long term, int leaderNodeId) {
+        leaderships.add(new Leadership(term, leaderNodeId));
+    }
+
+    private FileSystem createFileSystem() {
+        FileSystem delegate = new LocalFileSystem();
+        return (FileSystem) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, (_, method, arguments) -> {
+                    while (diskState == DiskState.STALLED) {
+                        Thread.sleep(10);
+                    }
+                    if (diskState == DiskState.FULL) {
+                        throw new DiskFullException("No space left on device");
+                    }
+                    try {
+                        return method.invoke(delegate, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+    }
+}
