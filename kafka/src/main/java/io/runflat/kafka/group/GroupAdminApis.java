@@ -43,11 +43,12 @@ final class GroupAdminApis implements ApiFamily {
     }
 
     private void describeGroups(DescribeGroupsRequestData request, RequestContext context) {
-        ParallelCalls.collectResults(
+        MultiGroupRequests.serveGroups(
+                context,
                 request.groups(),
                 (String groupId, Consumer<DescribedGroup> callback) -> coordinators.describeGroup(
                         groupId, group -> callback.accept(convertDescription(groupId, group, context.getVersion()))),
-                groups -> context.sendResponse(new DescribeGroupsResponseData().setGroups(groups)));
+                groups -> new DescribeGroupsResponseData().setGroups(groups));
     }
 
     private static DescribedGroup convertDescription(String groupId, GroupDescription group, short version) {
@@ -87,14 +88,14 @@ final class GroupAdminApis implements ApiFamily {
     }
 
     private void deleteGroups(DeleteGroupsRequestData request, RequestContext context) {
-        ParallelCalls.collectResults(
-                request.groupsNames().stream().distinct().toList(),
+        MultiGroupRequests.serveGroups(
+                context,
+                request.groupsNames(),
                 (String groupId, Consumer<DeletableGroupResult> callback) -> coordinators.deleteGroup(
                         groupId,
                         error -> callback.accept(
                                 new DeletableGroupResult().setGroupId(groupId).setErrorCode(toErrorCode(error)))),
-                results -> context.sendResponse(
-                        new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results))));
+                results -> new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
     }
 
     private static boolean matchesFilter(List<String> filter, String value) {

@@ -17,6 +17,7 @@ import io.runflat.replication.Shards;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -49,14 +50,22 @@ final class OffsetFetchApi implements ApiFamily {
 
     private void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
         short version = context.getVersion();
-        ParallelCalls.collectResults(
-                version >= OffsetFetchRequest.BATCH_MIN_VERSION ? request.groups() : List.of(convertToGroup(request)),
-                (OffsetFetchRequestGroup group, Consumer<OffsetFetchResponseGroup> callback) ->
-                        coordinators.fetchOffsets(
-                                group.groupId(),
-                                result -> callback.accept(createGroupResponse(group, version, result))),
-                groups -> context.sendResponse(
-                        new OffsetFetchResponse.Builder(groups).build(version).data()));
+        Map<String, OffsetFetchRequestGroup> groups = new LinkedHashMap<>();
+        if (version >= OffsetFetchRequest.BATCH_MIN_VERSION) {
+            request.groups().forEach(group -> groups.putIfAbsent(group.groupId(), group));
+        } else {
+            groups.put(request.groupId(), convertToGroup(request));
+        }
+        MultiGroupRequests.serveGroups(
+                context,
+                groups.keySet(),
+                (String groupId, Consumer<OffsetFetchResponseGroup> callback) -> {
+                    OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
+                    coordinators.fetchOffsets(
+                            groupId, result -> callback.accept(createGroupResponse(group, version, result)));
+                },
+                results ->
+                        new OffsetFetchResponse.Builder(results).build(version).data());
     }
 
     private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {

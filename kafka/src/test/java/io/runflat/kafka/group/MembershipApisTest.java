@@ -2,9 +2,11 @@ package io.runflat.kafka.group;
 
 import static io.runflat.groups.GroupCluster.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.GroupError;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -131,6 +133,14 @@ class MembershipApisTest {
         assertThat(client.sendRequest(new DescribeGroupsRequestData(), 6, DescribeGroupsResponseData.class)
                         .groups())
                 .isEmpty();
+    }
+
+    @Test
+    void closesConnectionForTooManyGroups() {
+        var request = new DescribeGroupsRequestData()
+                .setGroups(Collections.nCopies(MultiGroupRequests.MAX_GROUP_COUNT + 1, GROUP_ID));
+        assertThatThrownBy(() -> client.sendRequest(request, 6, DescribeGroupsResponseData.class))
+                .hasMessageContaining("the limit is");
     }
 
     @Test
