@@ -29,6 +29,10 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.xerial.snappy</groupId>
+      <artifactId>snappy-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.runflat</groupId>
       <artifactId>runflat-testkit</artifactId>
       <scope>test</scope>

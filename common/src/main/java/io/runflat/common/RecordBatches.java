@@ -47,6 +47,10 @@ public final class RecordBatches {
         return buffer.getByte(index + MAGIC_INDEX);
     }
 
+    public static int getChecksum(ByteBuf buffer, int index) {
+        return buffer.getInt(index + CHECKSUM);
+    }
+
     public static short getAttributes(ByteBuf buffer, int index) {
         return buffer.getShort(index + ATTRIBUTES);
     }

@@ -1,5 +1,6 @@
 package io.runflat.kafka;
 
+import io.runflat.metadata.TopicDefaults;
 import java.util.SortedMap;
 
 /**
@@ -16,6 +17,7 @@ public record KafkaServerConfig(
         int brokerId,
         String clusterId,
         boolean autoCreateTopics,
+        TopicDefaults topicDefaults,
         int maxRequestBytes,
         long idleTimeoutMs,
         long requestMemoryBytes,

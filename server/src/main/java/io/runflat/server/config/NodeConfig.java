@@ -109,6 +109,7 @@ public final class NodeConfig {
                 getNodeId(),
                 getClusterId(),
                 values.getValue(Settings.AUTO_CREATE_TOPICS_ENABLE),
+                createTopicDefaults(),
                 values.getValue(Settings.SOCKET_REQUEST_MAX_BYTES),
                 values.getValue(Settings.CONNECTIONS_MAX_IDLE_MS),
                 values.getValue(Settings.QUEUED_MAX_REQUEST_BYTES),

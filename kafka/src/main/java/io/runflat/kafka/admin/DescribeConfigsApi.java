@@ -1,0 +1,129 @@
+package io.runflat.kafka.admin;
+
+import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.TopicSetting;
+import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsSynonym;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
+import org.jspecify.annotations.Nullable;
+
+/** DescribeConfigs for topics and for this broker. */
+public final class DescribeConfigsApi implements ApiFamily {
+    private final KafkaServerConfig config;
+    private final Shards shards;
+
+    public DescribeConfigsApi(KafkaServerConfig config, Shards shards) {
+        this.config = config;
+        this.shards = shards;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.DESCRIBE_CONFIGS, 1, 4, DescribeConfigsRequestData.class, this::describeConfigs);
+    }
+
+    static byte convertSource(TopicConfig.Source source) {
+        return switch (source) {
+            case TOPIC -> ConfigSource.TOPIC_CONFIG.id();
+            case BROKER -> ConfigSource.STATIC_BROKER_CONFIG.id();
+            case DEFAULT -> ConfigSource.DEFAULT_CONFIG.id();
+        };
+    }
+
+    private void describeConfigs(DescribeConfigsRequestData request, RequestContext context) {
+        DescribeConfigsResponseData response = new DescribeConfigsResponseData();
+        for (DescribeConfigsResource resource :
+                request.resources().stream().distinct().toList()) {
+            DescribeConfigsResult result = describeResource(resource);
+            List<String> keys = resource.configurationKeys();
+            if (keys != null && !keys.isEmpty()) {
+                result.configs().removeIf(entry -> !keys.contains(entry.name()));
+            }
+            for (DescribeConfigsResourceResult entry : result.configs()) {
+                entry.setSynonyms(request.includeSynonyms() ? entry.synonyms() : List.of());
+                entry.setDocumentation(request.includeDocumentation() ? entry.documentation() : null);
+            }
+            response.results().add(result);
+        }
+        context.sendResponse(response);
+    }
+
+    private DescribeConfigsResult describeResource(DescribeConfigsResource resource) {
+        String name = resource.resourceName();
+        DescribeConfigsResult result = new DescribeConfigsResult()
+                .setResourceType(resource.resourceType())
+                .setResourceName(name)
+                .setErrorMessage(null);
+        ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
+        ConfigResource.Type type = ConfigResource.Type.forId(resource.resourceType());
+        TopicInfo topic = shards.getImage().topicsByName().get(name);
+        if (type == ConfigResource.Type.TOPIC && topic != null) {
+            for (TopicSetting setting : TopicSetting.values()) {
+                result.configs().add(describeTopicSetting(topic.config(), setting));
+            }
+        } else if (type == ConfigResource.Type.TOPIC) {
+            errors.setUnknownTopic(name);
+        } else if (type != ConfigResource.Type.BROKER) {
+            errors.setError(Errors.INVALID_REQUEST, "Resource type " + type + " is not supported");
+        } else if (name.equals(Integer.toString(config.brokerId()))) {
+            config.brokerSettings()
+                    .forEach((key, setting) -> result.configs().add(describeBrokerSetting(key, setting)));
+        } else if (!name.isEmpty()) { // The empty name selects the dynamic cluster-wide defaults, and there are none.
+            errors.setError(Errors.INVALID_REQUEST, "Expected broker ID " + config.brokerId() + " but got " + name);
+        }
+        return result;
+    }
+
+    private static DescribeConfigsResourceResult describeTopicSetting(TopicConfig topic, TopicSetting setting) {
+        String name = setting.getName();
+        String brokerName = setting.getBrokerSettingName();
+        List<DescribeConfigsSynonym> synonyms = new ArrayList<>();
+        addSynonym(synonyms, name, topic.overrides().get(name), TopicConfig.Source.TOPIC);
+        addSynonym(synonyms, brokerName, topic.brokerDefaults().get(name), TopicConfig.Source.BROKER);
+        addSynonym(synonyms, brokerName, setting.getDefaultValue(), TopicConfig.Source.DEFAULT);
+        return new DescribeConfigsResourceResult()
+                .setName(name)
+                .setValue(topic.getValue(setting))
+                .setConfigSource(convertSource(topic.getSource(setting)))
+                .setConfigType(ConfigType.valueOf(setting.getType().name()).id())
+                .setDocumentation(setting.getDocumentation())
+                .setSynonyms(synonyms);
+    }
+
+    private static DescribeConfigsResourceResult describeBrokerSetting(
+            String name, KafkaServerConfig.BrokerSetting setting) {
+        TopicConfig.Source source = setting.isDefault() ? TopicConfig.Source.DEFAULT : TopicConfig.Source.BROKER;
+        DescribeConfigsResourceResult entry = new DescribeConfigsResourceResult()
+                .setName(name)
+                .setValue(setting.value())
+                .setReadOnly(true)
+                .setConfigSource(convertSource(source))
+                .setDocumentation(null);
+        addSynonym(entry.synonyms(), name, setting.value(), source);
+        return entry;
+    }
+
+    private static void addSynonym(
+            List<DescribeConfigsSynonym> synonyms, String name, @Nullable String value, TopicConfig.Source source) {
+        if (value != null) {
+            synonyms.add(
+                    new DescribeConfigsSynonym().setName(name).setValue(value).setSource(convertSource(source)));
+        }
+    }
+}

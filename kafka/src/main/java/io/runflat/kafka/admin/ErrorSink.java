@@ -1,0 +1,37 @@
+package io.runflat.kafka.admin;
+
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.kafka.protocol.ControllerErrors;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The error fields of one element of an admin response. */
+@FunctionalInterface
+interface ErrorSink {
+    /** Messages quote the client's input, and the protocol limits a string to 32,767 bytes. */
+    int MAX_MESSAGE_LENGTH = 2000;
+
+    void setFields(short errorCode, @Nullable String message);
+
+    default void setError(Errors error, @Nullable String message) {
+        setFields(
+                error.code(),
+                message == null || message.length() <= MAX_MESSAGE_LENGTH
+                        ? message
+                        : message.substring(0, MAX_MESSAGE_LENGTH));
+    }
+
+    default void setOutcome(Outcome outcome) {
+        setError(ControllerErrors.convertError(outcome.error()), outcome.message());
+    }
+
+    default void setUnknownTopic(String topicName) {
+        setError(Errors.UNKNOWN_TOPIC_OR_PARTITION, "Topic " + topicName + " does not exist");
+    }
+
+    default void setInternalTopic() {
+        setError(
+                Errors.INVALID_REQUEST,
+                "The broker manages the offsets topic; clients cannot create, change or delete it");
+    }
+}

@@ -1,0 +1,159 @@
+package io.runflat.kafka.fetch;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
+import io.runflat.kafka.network.ClientConnection;
+import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.replication.Shards;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fetch session protocol and the timer of one connection, which has at most one Fetch in flight. A session belongs
+ * to its connection, since clients start a new one after reconnecting. A client without sessions gets one too, under ID
+ * 0, so that its idle partitions are not read again for each request. Owned by the connection's event loop.
+ */
+final class ConnectionFetcher {
+    /** The longest that a fetch with nothing to return waits for a disk read, if {@code maxWaitMs} is shorter. */
+    static final int DISK_READ_TIMEOUT_MS = 1000;
+
+    static final int MAX_WAIT_MS = 60_000;
+    private static final int MIN_TOPIC_ID_VERSION = 13;
+
+    private final ClientConnection connection;
+    private final EventLoop loop;
+    private final Shards shards;
+    private final MemoryBudget sessionMemory;
+    private final MemoryBudget responseMemory;
+    private @Nullable FetchSession session;
+    private int lastSessionId;
+    private int sessionId = FetchMetadata.INVALID_SESSION_ID;
+    private int expectedEpoch;
+    private boolean usesTopicIds;
+    private @Nullable FetchOperation operation;
+    private long waitDeadlineMs;
+    private long finalDeadlineMs;
+    private @Nullable ScheduledTask timer;
+    private long timerDeadlineMs;
+
+    ConnectionFetcher(
+            ClientConnection connection, Shards shards, MemoryBudget sessionMemory, MemoryBudget responseMemory) {
+        this.connection = connection;
+        this.loop = connection.getShard().getLoop();
+        this.shards = shards;
+        this.sessionMemory = sessionMemory;
+        this.responseMemory = responseMemory;
+    }
+
+    void handleRequest(FetchRequestData data, InFlightRequest request) {
+        boolean incremental = data.sessionEpoch() > FetchMetadata.INITIAL_EPOCH;
+        Errors error = incremental ? checkSession(data, request.getVersion()) : Errors.NONE;
+        if (error != Errors.NONE) {
+            request.sendResponse(new FetchResponseData().setErrorCode(error.code()));
+            return;
+        }
+        FetchSession current = session == null ? new FetchSession(shards, sessionMemory) : session;
+        session = current;
+        current.applyRequest(data, incremental, connection.getShard().getImage());
+        // A session that keeps or lowers its size stays cached, so that a full cache does not evict its members.
+        boolean cached = !current.hasGrown() || !sessionMemory.isExhausted();
+        if (!cached) {
+            CodeProbes.recordHit("kafka.fetch_session_cache_full");
+            if (incremental) {
+                closeSession();
+                request.sendResponse(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
+                return;
+            }
+        }
+        if (!incremental) {
+            boolean createsSession = cached && data.sessionEpoch() == FetchMetadata.INITIAL_EPOCH;
+            sessionId = createsSession ? generateSessionId() : FetchMetadata.INVALID_SESSION_ID;
+            usesTopicIds = request.getVersion() >= MIN_TOPIC_ID_VERSION;
+        }
+        expectedEpoch = FetchMetadata.nextEpoch(data.sessionEpoch());
+        request.setWriteListener(() -> finishOperation(cached));
+        FetchResponseBuilder response = new FetchResponseBuilder(request, shards, sessionId, incremental);
+        startOperation(new FetchOperation(data, current, response, connection, responseMemory), data);
+    }
+
+    /** Also completes the fetch that is in flight, if any. */
+    void closeSession() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+        if (operation != null) {
+            operation.advanceTimeout(FetchOperation.Timeout.FINAL);
+            operation = null;
+        }
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+        sessionId = FetchMetadata.INVALID_SESSION_ID;
+    }
+
+    private Errors checkSession(FetchRequestData data, short version) {
+        if (sessionId == FetchMetadata.INVALID_SESSION_ID || data.sessionId() != sessionId) {
+            return Errors.FETCH_SESSION_ID_NOT_FOUND;
+        }
+        if (data.sessionEpoch() != expectedEpoch) {
+            return Errors.INVALID_FETCH_SESSION_EPOCH;
+        }
+        return usesTopicIds == (version >= MIN_TOPIC_ID_VERSION) ? Errors.NONE : Errors.FETCH_SESSION_TOPIC_ID_ERROR;
+    }
+
+    /** Starts from the channel's ID, so that a session of an earlier connection is not mistaken for this one. */
+    private int generateSessionId() {
+        int base = lastSessionId == 0 ? connection.getChannel().id().hashCode() : lastSessionId;
+        lastSessionId = Math.floorMod(base, Integer.MAX_VALUE) + 1;
+        return lastSessionId;
+    }
+
+    private void startOperation(FetchOperation started, FetchRequestData data) {
+        int maxWaitMs = data.minBytes() <= 0 ? 0 : Math.clamp(data.maxWaitMs(), 0, MAX_WAIT_MS);
+        long nowMs = loop.getClock().getMonotonicMs();
+        operation = started;
+        waitDeadlineMs = nowMs + maxWaitMs;
+        finalDeadlineMs = nowMs + Math.max(maxWaitMs, DISK_READ_TIMEOUT_MS);
+        checkDeadlines(nowMs);
+        started.startReading();
+    }
+
+    private void finishOperation(boolean cached) {
+        operation = null;
+        if (!cached) {
+            closeSession();
+        }
+    }
+
+    /** A timer outlives its request and is then reused, so a busy consumer does not schedule one per request. */
+    private void checkDeadlines(long nowMs) {
+        if (operation == null) {
+            return;
+        }
+        if (nowMs >= finalDeadlineMs) {
+            operation.advanceTimeout(FetchOperation.Timeout.FINAL);
+            return;
+        }
+        long deadlineMs = nowMs < waitDeadlineMs ? waitDeadlineMs : finalDeadlineMs;
+        if (timer == null || timerDeadlineMs > deadlineMs) {
+            if (timer != null) {
+                timer.cancel();
+            }
+            timerDeadlineMs = deadlineMs;
+            timer = loop.scheduleMs(deadlineMs - nowMs, () -> {
+                timer = null;
+                checkDeadlines(loop.getClock().getMonotonicMs());
+            });
+        }
+        if (nowMs >= waitDeadlineMs) {
+            operation.advanceTimeout(FetchOperation.Timeout.MAX_WAIT);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.runflat.kafka.fetch;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.replication.Shards;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Passes each Fetch request to its connection's {@link ConnectionFetcher}. */
+public final class FetchApi implements ApiFamily {
+    private static final AttributeKey<ConnectionFetcher> FETCHER = AttributeKey.valueOf(FetchApi.class, "fetcher");
+
+    private final Shards shards;
+    private final MemoryBudget sessionMemory;
+    private final MemoryBudget responseMemory;
+
+    /** {@code sessionMemory} limits the heap that the sessions of all connections keep between requests. */
+    public FetchApi(Shards shards, MemoryBudget sessionMemory, MemoryBudget responseMemory) {
+        this.shards = shards;
+        this.sessionMemory = sessionMemory;
+        this.responseMemory = responseMemory;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.FETCH, 4, 18, FetchRequestData.class, this::handleRequest);
+    }
+
+    private void handleRequest(FetchRequestData request, RequestContext context) {
+        InFlightRequest inFlight = (InFlightRequest) context;
+        Channel channel = inFlight.getConnection().getChannel();
+        if (!channel.hasAttr(FETCHER)) {
+            ConnectionFetcher fetcher =
+                    new ConnectionFetcher(inFlight.getConnection(), shards, sessionMemory, responseMemory);
+            channel.attr(FETCHER).set(fetcher);
+            channel.closeFuture().addListener(_ -> context.getLoop().execute(fetcher::closeSession));
+        }
+        channel.attr(FETCHER).get().handleRequest(request, inFlight);
+    }
+}

@@ -1,0 +1,77 @@
+package io.runflat.kafka.fetch;
+
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.BrokerAddress;
+import io.runflat.kafka.protocol.LeaderHint;
+import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.replication.Shards;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Builds one response. A full response lists every partition, and an incremental one those that changed. */
+final class FetchResponseBuilder {
+    private static final int MIN_STORAGE_ERROR_VERSION = 6;
+    private static final int MIN_HINT_VERSION = 16;
+
+    private final RequestContext context;
+    private final Shards shards;
+    private final boolean incremental;
+    private final FetchResponseData response = new FetchResponseData();
+    private final Map<TopicReference, FetchableTopicResponse> topics = new HashMap<>();
+
+    FetchResponseBuilder(RequestContext context, Shards shards, int sessionId, boolean incremental) {
+        this.context = context;
+        this.shards = shards;
+        this.incremental = incremental;
+        response.setSessionId(sessionId);
+    }
+
+    /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
+    void sendResponse(FetchSession session) {
+        for (SessionPartition partition : incremental ? session.getVisitedPartitions() : session.getPartitions()) {
+            PartitionData data = partition.takeResult(!incremental);
+            if (data != null) {
+                if (data.errorCode() != Errors.NONE.code()) {
+                    adaptError(partition, data);
+                }
+                getTopicResponse(partition.getTopic()).partitions().add(data);
+            }
+        }
+        context.sendResponse(response);
+    }
+
+    private FetchableTopicResponse getTopicResponse(TopicReference topic) {
+        FetchableTopicResponse topicResponse = topics.get(topic);
+        if (topicResponse == null) {
+            topicResponse = new FetchableTopicResponse().setTopic(topic.name()).setTopicId(topic.id());
+            topics.put(topic, topicResponse);
+            response.responses().add(topicResponse);
+        }
+        return topicResponse;
+    }
+
+    private void adaptError(SessionPartition partition, PartitionData data) {
+        if (data.errorCode() == Errors.KAFKA_STORAGE_ERROR.code() && context.getVersion() < MIN_STORAGE_ERROR_VERSION) {
+            data.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        }
+        LeaderHint hint = LeaderHint.findHint(
+                shards.getImage(), partition.getPartitionId(), data.errorCode(), context.getListenerName());
+        if (hint == null || context.getVersion() < MIN_HINT_VERSION) {
+            return;
+        }
+        BrokerAddress leader = hint.leader();
+        data.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(hint.leaderEpoch());
+        if (response.nodeEndpoints().find(leader.id()) == null) {
+            response.nodeEndpoints()
+                    .add(new FetchResponseData.NodeEndpoint()
+                            .setNodeId(leader.id())
+                            .setHost(leader.host())
+                            .setPort(leader.port())
+                            .setRack(leader.rack()));
+        }
+    }
+}

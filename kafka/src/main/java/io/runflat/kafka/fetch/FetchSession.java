@@ -1,0 +1,194 @@
+package io.runflat.kafka.fetch;
+
+import io.runflat.common.PartitionId;
+import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions that one connection fetches.
+ *
+ * <p>The connection's loop owns the session between requests. During a request, the thread that runs the {@link
+ * FetchOperation} owns it. A waiting operation is parked here, and whichever thread takes it becomes the owner.
+ */
+final class FetchSession {
+    /** An estimate of the heap for one partition, without the topic name. */
+    static final int PARTITION_HEAP_BYTES = 256;
+
+    private record Key(TopicReference topic, int index) {}
+
+    private final MemoryBudget memory;
+    private final List<ShardReader> readers;
+    private final Map<Key, SessionPartition> partitions = new LinkedHashMap<>();
+    private final AtomicReference<@Nullable FetchOperation> parkedOperation = new AtomicReference<>();
+
+    /** The partitions that have a result in the current request, or had one in the last request. */
+    private List<SessionPartition> visitedPartitions = new ArrayList<>();
+
+    private long requestNumber;
+    private long heapBytes;
+    private long chargedBytes;
+    private boolean grown;
+    private int firstShardIndex;
+
+    FetchSession(Shards shards, MemoryBudget memory) {
+        this.memory = memory;
+        this.readers = shards.getShards().stream()
+                .map(shard -> new ShardReader(shard, parkedOperation))
+                .toList();
+    }
+
+    List<ShardReader> getReaders() {
+        return readers;
+    }
+
+    Collection<SessionPartition> getPartitions() {
+        return partitions.values();
+    }
+
+    List<SessionPartition> getVisitedPartitions() {
+        return visitedPartitions;
+    }
+
+    AtomicReference<@Nullable FetchOperation> getParkedOperation() {
+        return parkedOperation;
+    }
+
+    /** Returns whether the last request added more than it removed. */
+    boolean hasGrown() {
+        return grown;
+    }
+
+    int getFirstShardIndex() {
+        return firstShardIndex;
+    }
+
+    /** After a response that left data behind, another shard gets the first use of the byte limit. */
+    void rotateShards() {
+        firstShardIndex = (firstShardIndex + 1) % readers.size();
+    }
+
+    /** Updates the partitions and submits those that need a read. An incremental request skips the idle ones. */
+    void applyRequest(FetchRequestData data, boolean incremental, ClusterImage image) {
+        requestNumber++;
+        List<SessionPartition> previouslyVisited = visitedPartitions;
+        visitedPartitions = new ArrayList<>(previouslyVisited.size());
+        int requestedCount = 0;
+        for (FetchTopic topicData : data.topics()) {
+            TopicReference reference = new TopicReference(topicData.topic(), topicData.topicId());
+            TopicInfo topic = reference.findTopic(image);
+            for (FetchPartition position : topicData.partitions()) {
+                SessionPartition partition =
+                        resolvePartition(new Key(reference, position.partition()), topic, position);
+                partition.setPosition(position);
+                requestedCount += submitPartition(partition, topic) ? 1 : 0;
+            }
+        }
+        if (incremental) {
+            removeForgottenPartitions(data);
+            resubmitPartitions(previouslyVisited, image);
+        } else if (requestedCount < partitions.size()) {
+            List<SessionPartition> omitted = partitions.values().stream()
+                    .filter(partition -> partition.getRequestNumber() != requestNumber)
+                    .toList();
+            omitted.forEach(partition -> removePartition(createKey(partition)));
+        }
+        grown = heapBytes > chargedBytes;
+        memory.addBytes(heapBytes - chargedBytes);
+        chargedBytes = heapBytes;
+    }
+
+    /** Runs on the connection's loop, also while another thread owns the session. */
+    void close() {
+        memory.releaseBytes(chargedBytes);
+        readers.forEach(reader -> reader.getShard().getLoop().execute(reader::close));
+    }
+
+    private void removeForgottenPartitions(FetchRequestData data) {
+        for (ForgottenTopic topicData : data.forgottenTopicsData()) {
+            TopicReference reference = new TopicReference(topicData.topic(), topicData.topicId());
+            for (int index : topicData.partitions()) {
+                removePartition(new Key(reference, index));
+            }
+        }
+        visitedPartitions.removeIf(SessionPartition::isRemoved);
+    }
+
+    /** Data that the client did not advance past, errors and unfinished reads are all tried again. */
+    private void resubmitPartitions(List<SessionPartition> previouslyVisited, ClusterImage image) {
+        for (SessionPartition partition : previouslyVisited) {
+            if (partition.getRequestNumber() != requestNumber && !partition.isRemoved() && !partition.isIdle()) {
+                TopicInfo topic = partition.getTopic().findTopic(image);
+                submitPartition(resolvePartition(createKey(partition), topic, partition.getPosition()), topic);
+            }
+        }
+    }
+
+    /** Replaces the entry if its key now means another partition, as after a topic was created or recreated. */
+    private SessionPartition resolvePartition(Key key, @Nullable TopicInfo topic, FetchPartition position) {
+        PartitionId partitionId = Partitions.findPartitionId(topic, key.index());
+        SessionPartition partition = partitions.get(key);
+        if (partition != null && Objects.equals(partition.getPartitionId(), partitionId)) {
+            return partition;
+        }
+        removePartition(key);
+        partition = new SessionPartition(key.topic(), partitionId, position);
+        partitions.put(key, partition);
+        heapBytes += estimateHeapBytes(key);
+        return partition;
+    }
+
+    /** Returns false if this request has already submitted the partition. */
+    private boolean submitPartition(SessionPartition partition, @Nullable TopicInfo topic) {
+        if (partition.getRequestNumber() == requestNumber) {
+            return false;
+        }
+        partition.setRequestNumber(requestNumber);
+        if (partition.getPartitionId() == null) {
+            partition.openResult(visitedPartitions);
+            partition.setError(partition.getTopic().getMissingError(topic));
+        } else if (!partition.isIdle()) {
+            notifyReader(partition);
+        }
+        return true;
+    }
+
+    private void removePartition(Key key) {
+        SessionPartition partition = partitions.remove(key);
+        if (partition != null) {
+            heapBytes -= estimateHeapBytes(key);
+            partition.markRemoved();
+            notifyReader(partition);
+        }
+    }
+
+    private void notifyReader(SessionPartition partition) {
+        PartitionId partitionId = partition.getPartitionId();
+        if (partitionId != null) {
+            readers.get(partitionId.getShardIndex(readers.size())).submitPartition(partition);
+        }
+    }
+
+    private static Key createKey(SessionPartition partition) {
+        return new Key(partition.getTopic(), partition.getPosition().partition());
+    }
+
+    private static int estimateHeapBytes(Key key) {
+        return PARTITION_HEAP_BYTES + key.topic().name().length();
+    }
+}

@@ -1,0 +1,118 @@
+package io.runflat.kafka.fetch;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.BatchSink;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
+import io.runflat.common.RecordBatches;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.replication.Partition;
+import io.runflat.storage.ReadStatus;
+import java.util.Objects;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Checks fetch positions against their replicas and copies the batches into one response's buffer. */
+final class PartitionReader implements BatchSink {
+    enum Result {
+        /** Nothing more is available until the replica's listener runs. */
+        COMPLETE,
+        /** More is available than the byte limits admit. */
+        LIMITED,
+        /** A disk read is in progress. */
+        PENDING,
+        /** The client must act on an error or a divergence. */
+        FAILED
+    }
+
+    private final RecordBuffer buffer;
+    private @Nullable SessionPartition target;
+
+    PartitionReader(RecordBuffer buffer) {
+        this.buffer = buffer;
+    }
+
+    /** Reads until the response has {@code responseLimitBytes}. The response's first batch may exceed all limits. */
+    Result readPartition(SessionPartition partition, @Nullable Partition replica, int responseLimitBytes) {
+        if (partition.hasFailed()) {
+            return Result.FAILED;
+        }
+        if (replica == null) {
+            return failPartition(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+        }
+        FetchPartition position = partition.getPosition();
+        Errors error = Partitions.checkLeader(replica, position.currentLeaderEpoch());
+        if (error != Errors.NONE) {
+            if (replica.isClosed() || !replica.isLeadershipExpected()) {
+                return failPartition(partition, error);
+            }
+            CodeProbes.recordHit("kafka.fetch_waits_for_leadership");
+            partition.markUnverified();
+            return Result.COMPLETE;
+        }
+        // Before the marker commits, the high watermark may be too low, and clients would take it for the end.
+        boolean markerCommitted = replica.isMarkerCommitted();
+        partition.setOffsets(
+                markerCommitted ? replica.getHighWatermark() : SessionPartition.UNKNOWN_OFFSET,
+                replica.getLogStartOffset());
+        if (partition.getReadOffset() < replica.getLogStartOffset()) {
+            return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
+        }
+        if (partition.getRecordBytes() == 0) {
+            LogPosition epochEnd = Partitions.findEpochEnd(replica, position.lastFetchedEpoch());
+            if (epochEnd != null
+                    && (epochEnd.epoch() < position.lastFetchedEpoch() || epochEnd.offset() < position.fetchOffset())) {
+                partition.setDivergingEpoch(epochEnd.epoch(), epochEnd.offset());
+                return Result.FAILED;
+            }
+        }
+        if (markerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
+            return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
+        }
+        return readBatches(partition, replica, responseLimitBytes);
+    }
+
+    @Override
+    public void acceptBatches(ByteBuf source, int index, int length) {
+        if (length == 0) {
+            return;
+        }
+        int lastBatchIndex = index;
+        for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
+            lastBatchIndex = next;
+        }
+        long endOffset = RecordBatches.getEndOffset(source, lastBatchIndex);
+        buffer.copyBatches(source, index, length, Objects.requireNonNull(target).extendRecords(endOffset));
+    }
+
+    private Result readBatches(SessionPartition partition, Partition replica, int responseLimitBytes) {
+        target = partition;
+        int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
+        while (partition.getReadOffset() < replica.getHighWatermark()) {
+            int responseBytes = buffer.getSizeBytes();
+            int maxBytes =
+                    Math.min(responseLimitBytes - responseBytes, partitionLimitBytes - partition.getRecordBytes());
+            if (maxBytes < RecordBatches.HEADER_SIZE && responseBytes > 0) {
+                return Result.LIMITED;
+            }
+            ReadStatus status =
+                    replica.read(partition.getReadOffset(), Math.max(maxBytes, 0), responseBytes == 0, this);
+            if (status == ReadStatus.PENDING) {
+                return Result.PENDING;
+            }
+            if (status == ReadStatus.FAILED) {
+                return failPartition(partition, Errors.KAFKA_STORAGE_ERROR);
+            }
+            if (buffer.getSizeBytes() == responseBytes) {
+                return Result.LIMITED;
+            }
+        }
+        return Result.COMPLETE;
+    }
+
+    private static Result failPartition(SessionPartition partition, Errors error) {
+        partition.setError(error);
+        return Result.FAILED;
+    }
+}

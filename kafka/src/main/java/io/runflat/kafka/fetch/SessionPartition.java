@@ -1,0 +1,170 @@
+package io.runflat.kafka.fetch;
+
+import io.runflat.common.PartitionId;
+import io.runflat.kafka.network.BufferedRecords;
+import io.runflat.kafka.protocol.TopicReference;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a session: the client's position and the result of the current request. Has the session's owner. */
+final class SessionPartition {
+    static final long UNKNOWN_OFFSET = -1;
+
+    private final TopicReference topic;
+    private final @Nullable PartitionId partitionId;
+    private FetchPartition position;
+    private long requestNumber;
+    private boolean removed;
+
+    /** Set by the partition's shard when it first reads the partition. */
+    private ShardReader.@Nullable Subscription subscription;
+
+    /** Whether the last read found a leader in {@code position}'s epoch and no error. */
+    private boolean verified;
+
+    private long highWatermark = UNKNOWN_OFFSET;
+    private long logStartOffset = UNKNOWN_OFFSET;
+    private boolean offsetsUnreported = true;
+    private @Nullable PartitionData result;
+    private @Nullable BufferedRecords records;
+    private long readOffset;
+
+    /** {@code partitionId} is null if the partition does not exist. */
+    SessionPartition(TopicReference topic, @Nullable PartitionId partitionId, FetchPartition position) {
+        this.topic = topic;
+        this.partitionId = partitionId;
+        this.position = position;
+    }
+
+    TopicReference getTopic() {
+        return topic;
+    }
+
+    @Nullable
+    PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    FetchPartition getPosition() {
+        return position;
+    }
+
+    void setPosition(FetchPartition newPosition) {
+        verified &= newPosition.currentLeaderEpoch() == position.currentLeaderEpoch();
+        position = newPosition;
+    }
+
+    /** The last request that submitted this partition. */
+    long getRequestNumber() {
+        return requestNumber;
+    }
+
+    void setRequestNumber(long requestNumber) {
+        this.requestNumber = requestNumber;
+    }
+
+    boolean isRemoved() {
+        return removed;
+    }
+
+    void markRemoved() {
+        removed = true;
+    }
+
+    ShardReader.@Nullable Subscription getSubscription() {
+        return subscription;
+    }
+
+    void setSubscription(ShardReader.Subscription subscription) {
+        this.subscription = subscription;
+    }
+
+    /** Returns whether the client has read everything, so that no read is needed until the replica's listener runs. */
+    boolean isIdle() {
+        return verified && highWatermark != UNKNOWN_OFFSET && position.fetchOffset() == highWatermark;
+    }
+
+    /** Starts this request's result, unless it exists, and adds the partition to {@code visitedPartitions}. */
+    void openResult(List<SessionPartition> visitedPartitions) {
+        if (result == null) {
+            result = new PartitionData();
+            readOffset = position.fetchOffset();
+            visitedPartitions.add(this);
+        }
+    }
+
+    long getReadOffset() {
+        return readOffset;
+    }
+
+    int getRecordBytes() {
+        return records == null ? 0 : records.sizeInBytes();
+    }
+
+    /** Returns the destination of batches that end at {@code endOffset}. */
+    BufferedRecords extendRecords(long endOffset) {
+        readOffset = endOffset;
+        if (records == null) {
+            records = new BufferedRecords();
+        }
+        return records;
+    }
+
+    void setOffsets(long newHighWatermark, long newLogStartOffset) {
+        verified = true;
+        offsetsUnreported |= newHighWatermark != highWatermark || newLogStartOffset != logStartOffset;
+        highWatermark = newHighWatermark;
+        logStartOffset = newLogStartOffset;
+    }
+
+    /** Makes the next request read the partition again, and withholds offsets that may be stale. */
+    void markUnverified() {
+        verified = false;
+        highWatermark = UNKNOWN_OFFSET;
+    }
+
+    /** Records that were already read are committed, so they are returned and the error waits for the next request. */
+    void setError(Errors error) {
+        markUnverified();
+        if (result != null && records == null) {
+            result.setErrorCode(error.code());
+        }
+    }
+
+    void setDivergingEpoch(int epoch, long endOffset) {
+        verified = false;
+        if (result != null) {
+            result.divergingEpoch().setEpoch(epoch).setEndOffset(endOffset);
+        }
+    }
+
+    /** Returns whether this request's result is an error or a divergence, which the client needs at once. */
+    boolean hasFailed() {
+        return result != null
+                && (result.errorCode() != Errors.NONE.code()
+                        || result.divergingEpoch().epoch() >= 0);
+    }
+
+    /** Ends the request for this partition. Returns null if nothing changed and {@code required} is false. */
+    @Nullable
+    PartitionData takeResult(boolean required) {
+        PartitionData data = null;
+        if (required || offsetsUnreported || records != null || hasFailed()) {
+            data = result == null ? new PartitionData() : result;
+            // There are no transactions, so the last stable offset is the high watermark.
+            data.setPartitionIndex(position.partition())
+                    .setHighWatermark(highWatermark)
+                    .setLastStableOffset(highWatermark)
+                    .setLogStartOffset(logStartOffset)
+                    .setRecords(records == null ? MemoryRecords.EMPTY : records);
+        }
+        offsetsUnreported = false;
+        result = null;
+        records = null;
+        return data;
+    }
+}

@@ -1,0 +1,5 @@
+/** Fetch: sessions, long polls and reads across shards. */
+@NullMarked
+package io.runflat.kafka.fetch;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,47 @@
+package io.runflat.kafka.metadata;
+
+import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Advertises the registered APIs. */
+public final class ApiVersionsApi implements ApiFamily {
+    private final KafkaServerConfig config;
+
+    public ApiVersionsApi(KafkaServerConfig config) {
+        this.config = config;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(
+                ApiKeys.API_VERSIONS,
+                0,
+                5,
+                ApiVersionsRequestData.class,
+                (request, context) -> context.sendResponse(createResponse(request, registry)));
+    }
+
+    private ApiVersionsResponseData createResponse(ApiVersionsRequestData request, ApiRegistry registry) {
+        ApiVersionsResponseData response = new ApiVersionsResponseData();
+        if (request.clusterId() != null
+                && (!request.clusterId().equals(config.clusterId()) || request.nodeId() != config.brokerId())) {
+            // The client expected another broker at this address.
+            return response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code());
+        }
+        for (ApiRegistry.Api api : registry.getApis()) {
+            // librdkafka before 2.11.1 disables gzip, Snappy and LZ4 unless the range of Produce includes version 0.
+            short minVersion = api.key() == ApiKeys.PRODUCE ? 0 : api.minVersion();
+            response.apiKeys()
+                    .add(new ApiVersionsResponseData.ApiVersion()
+                            .setApiKey(api.key().id)
+                            .setMinVersion(minVersion)
+                            .setMaxVersion(api.maxVersion()));
+        }
+        return response;
+    }
+}

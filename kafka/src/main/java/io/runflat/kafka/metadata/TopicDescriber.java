@@ -1,0 +1,74 @@
+package io.runflat.kafka.metadata;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.kafka.protocol.BrokerAddress;
+import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Describes topics of one image to the clients of one listener. It reuses the image's lists while all replicas are up. */
+final class TopicDescriber {
+    private final Int2ObjectHashMap<BrokerInfo> liveBrokers = new Int2ObjectHashMap<>();
+
+    TopicDescriber(ClusterImage image, List<BrokerAddress> addresses) {
+        addresses.forEach(
+                address -> liveBrokers.put(address.id(), image.brokers().get(address.id())));
+    }
+
+    MetadataResponseTopic describeTopic(TopicInfo topic) {
+        List<MetadataResponsePartition> partitions =
+                new ArrayList<>(topic.partitions().size());
+        for (PartitionInfo partition : topic.partitions()) {
+            partitions.add(describePartition(partition).setPartitionIndex(partitions.size()));
+        }
+        return new MetadataResponseTopic()
+                .setName(topic.name())
+                .setTopicId(TopicReference.convertToUuid(topic.id()))
+                .setIsInternal(topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
+                .setPartitions(partitions);
+    }
+
+    private MetadataResponsePartition describePartition(PartitionInfo info) {
+        boolean hasLeader = liveBrokers.containsKey(info.leader());
+        MetadataResponsePartition partition = new MetadataResponsePartition()
+                .setErrorCode((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code())
+                .setLeaderId(hasLeader ? info.leader() : PartitionInfo.NO_BROKER)
+                .setLeaderEpoch(info.leaderEpoch())
+                .setReplicaNodes(info.replicas())
+                .setIsrNodes(info.isr());
+        List<Integer> offline = partition.offlineReplicas();
+        for (int i = 0; i < info.replicas().size(); i++) {
+            if (isOffline(info.replicas().get(i), info.directories().get(i))) {
+                offline.add(info.replicas().get(i));
+            }
+        }
+        if (!offline.isEmpty()) {
+            partition.setIsrNodes(
+                    info.isr().stream().filter(id -> !offline.contains(id)).toList());
+        }
+        return partition;
+    }
+
+    /** A replica whose recorded directory is gone is being rebuilt in another one, so it is not offline. */
+    private boolean isOffline(int brokerId, DirectoryId directoryId) {
+        BrokerInfo broker = liveBrokers.get(brokerId);
+        if (broker == null) {
+            return true;
+        }
+        for (BrokerInfo.Directory directory : broker.directories()) {
+            if (directory.health() == DirectoryHealth.FAILED && directory.id().equals(directoryId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,281 @@
+package io.runflat.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.ScheduledTask;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.replication.Shard;
+import java.io.IOException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection, owned by a shard's event loop. It dispatches requests in arrival order without waiting for
+ * earlier responses, except that a Fetch waits for the previous Fetch. It stops reading while a limit is reached.
+ */
+public final class ClientConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+
+    /** A connection with nothing in flight may receive a request of this size even if memory is exhausted. */
+    private static final int SMALL_REQUEST_BYTES = 64 * 1024;
+
+    private static final long MEMORY_RETRY_MS = 5;
+    private static final long TIMEOUT_CHECK_INTERVAL_MS = 10_000;
+
+    /** While memory is exhausted, how long a connection may hold an incomplete request or an unread response. */
+    private static final long STALL_TIMEOUT_MS = 20_000;
+
+    private static final long NO_TIME = Long.MAX_VALUE;
+
+    private final Channel channel;
+    private final String listenerName;
+    private final Shard shard;
+    private final ApiRegistry registry;
+    private final ConnectionLimits limits;
+    private final FrameDecoder frames;
+    private final ResponseQueue responses;
+    private @Nullable ByteBuf blockedFetchFrame;
+    private @Nullable ScheduledTask timeoutCheck;
+    private long lastActivityMs;
+    private long partialFrameStartMs = NO_TIME;
+    private boolean overcommitOwner;
+    private boolean memoryRetryScheduled;
+    private boolean closed;
+
+    public ClientConnection(
+            Channel channel, String listenerName, Shard shard, ApiRegistry registry, ConnectionLimits limits) {
+        this.channel = channel;
+        this.listenerName = listenerName;
+        this.shard = shard;
+        this.registry = registry;
+        this.limits = limits;
+        this.frames = new FrameDecoder(channel.alloc(), limits.requestMemory(), limits.maxRequestBytes());
+        this.responses = new ResponseQueue(this, limits.responseMemory());
+    }
+
+    public Channel getChannel() {
+        return channel;
+    }
+
+    public Shard getShard() {
+        return shard;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        // Large reads let a whole Produce request arrive in one buffer, which is then used without a copy.
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 * 1024, 1 << 20));
+        recordActivity();
+        timeoutCheck = shard.getLoop()
+                .schedulePeriodic(Math.min(TIMEOUT_CHECK_INTERVAL_MS, limits.idleTimeoutMs()), this::checkTimeouts);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        if (closed) {
+            input.release();
+            return;
+        }
+        recordActivity();
+        frames.addInput(input);
+        dispatchRequests();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        // A producer with acks=0 may close right after its last write, so received Produce requests still count.
+        for (ByteBuf frame = pollFrame(); frame != null; frame = pollFrame()) {
+            if (RequestDecoder.getApiKey(frame) == ApiKeys.PRODUCE.id) {
+                dispatchFrame(frame);
+            } else {
+                releaseFrame(frame);
+            }
+        }
+        releaseResources();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            LOG.debug("Connection from {} failed", channel.remoteAddress(), cause);
+            var _ = channel.close();
+        } else {
+            LOG.error("Unexpected error on the connection from {}", channel.remoteAddress(), cause);
+            closeChannel(cause.toString());
+        }
+    }
+
+    /**
+     * Runs {@code task} on the loop of {@code target}, inline if that is this connection's shard. As in any other task
+     * of a shard, an exception is a violated invariant and terminates the process.
+     */
+    public void runOnShard(Shard target, Runnable task) {
+        if (target.getIndex() != shard.getIndex()) {
+            target.getLoop().execute(task);
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            shard.getLoop().execute(() -> {
+                throw e;
+            });
+            throw e;
+        }
+    }
+
+    String getListenerName() {
+        return listenerName;
+    }
+
+    ResponseQueue getResponseQueue() {
+        return responses;
+    }
+
+    void recordActivity() {
+        lastActivityMs = getNowMs();
+    }
+
+    /** Thread-safe. */
+    void releaseFrame(ByteBuf frame) {
+        limits.requestMemory().releaseBytes(frame.readableBytes());
+        frame.release();
+    }
+
+    void dispatchRequests() {
+        while (responses.hasCapacity()) {
+            ByteBuf frame = pollFrame();
+            if (frame == null) {
+                break;
+            }
+            if (responses.hasFetchInFlight() && RequestDecoder.getApiKey(frame) == ApiKeys.FETCH.id) {
+                blockedFetchFrame = frame;
+                break;
+            }
+            dispatchFrame(frame);
+        }
+        if (!closed) {
+            if (frames.getPartialFrameSize() > 0 && partialFrameStartMs == NO_TIME) {
+                partialFrameStartMs = getNowMs();
+            }
+            channel.config().setAutoRead(responses.hasCapacity() && blockedFetchFrame == null && hasReadMemory());
+        }
+    }
+
+    void closeChannel(String reason) {
+        if (!closed) {
+            LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
+            releaseResources();
+            var _ = channel.close();
+        }
+    }
+
+    private @Nullable ByteBuf pollFrame() {
+        ByteBuf frame = blockedFetchFrame;
+        blockedFetchFrame = null;
+        if (frame != null || closed) {
+            return frame;
+        }
+        try {
+            frame = frames.pollFrame();
+        } catch (MalformedDataException e) {
+            closeChannel(String.valueOf(e.getMessage()));
+        }
+        if (frame != null) {
+            partialFrameStartMs = NO_TIME;
+            releaseOvercommit();
+        }
+        return frame;
+    }
+
+    private void dispatchFrame(ByteBuf frame) {
+        RequestDecoder.DecodedRequest decoded;
+        try {
+            decoded = RequestDecoder.decodeRequest(frame, registry);
+        } catch (RuntimeException e) {
+            releaseFrame(frame);
+            closeChannel("invalid request: " + e);
+            return;
+        }
+        InFlightRequest request = new InFlightRequest(this, decoded.header(), frame, decoded.recordRanges());
+        if (decoded.api().key() != ApiKeys.PRODUCE) {
+            releaseFrame(frame);
+        }
+        responses.addRequest(request);
+        try {
+            decoded.api().handler().accept(decoded.body(), request);
+        } catch (RuntimeException e) {
+            LOG.error("The handler of {} failed", request, e);
+            closeChannel(e.toString());
+        }
+    }
+
+    private boolean hasReadMemory() {
+        MemoryBudget memory = limits.requestMemory();
+        if (!memory.isExhausted() || overcommitOwner) {
+            return true;
+        }
+        if (responses.isEmpty()) {
+            if (frames.getPartialFrameSize() <= SMALL_REQUEST_BYTES) {
+                return true;
+            }
+            overcommitOwner = memory.tryAcquireOvercommit(this);
+        }
+        if (!overcommitOwner && !memoryRetryScheduled) {
+            CodeProbes.recordHit("kafka.request_memory_exhausted");
+            memoryRetryScheduled = true;
+            shard.getLoop().scheduleMs(MEMORY_RETRY_MS, () -> {
+                memoryRetryScheduled = false;
+                dispatchRequests();
+            });
+        }
+        return overcommitOwner;
+    }
+
+    private void releaseOvercommit() {
+        if (overcommitOwner) {
+            overcommitOwner = false;
+            limits.requestMemory().releaseOvercommit();
+        }
+    }
+
+    private void checkTimeouts() {
+        long nowMs = getNowMs();
+        long idleMs = nowMs - lastActivityMs;
+        if (!channel.isOpen()) {
+            releaseResources();
+        } else if (idleMs >= limits.idleTimeoutMs() && responses.isEmpty()) {
+            closeChannel("idle for connections.max.idle.ms=" + limits.idleTimeoutMs());
+        } else if (limits.requestMemory().isExhausted() && partialFrameStartMs <= nowMs - STALL_TIMEOUT_MS) {
+            closeChannel("request memory is exhausted and a request is incomplete after " + STALL_TIMEOUT_MS + " ms");
+        } else if (limits.responseMemory().isExhausted() && responses.hasUnsentBytes() && idleMs >= STALL_TIMEOUT_MS) {
+            closeChannel("response memory is exhausted and a response is unread after " + STALL_TIMEOUT_MS + " ms");
+        }
+    }
+
+    private void releaseResources() {
+        closed = true;
+        if (timeoutCheck != null) {
+            timeoutCheck.cancel();
+        }
+        if (blockedFetchFrame != null) {
+            releaseFrame(blockedFetchFrame);
+            blockedFetchFrame = null;
+        }
+        frames.releaseBuffers();
+        releaseOvercommit();
+        responses.scheduleWrite();
+    }
+
+    private long getNowMs() {
+        return shard.getLoop().getClock().getMonotonicMs();
+    }
+}

@@ -1,0 +1,131 @@
+package io.runflat.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.runflat.common.MalformedDataException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into size-prefixed frames. A frame that arrived in one read is a slice of that read. Any other
+ * frame is copied into a buffer that grows with the bytes received, not with the declared size.
+ *
+ * <p>The decoder charges all that it holds to the budget. The caller takes over the charge for a returned frame's
+ * readable bytes.
+ */
+final class FrameDecoder {
+    /** API key, version, correlation ID and the length of the client ID. */
+    private static final int MIN_FRAME_BYTES = 10;
+
+    private static final int GROWTH_FACTOR = 4;
+
+    private final ByteBufAllocator allocator;
+    private final MemoryBudget memory;
+    private final int maxFrameBytes;
+    private final ArrayDeque<ByteBuf> inputs = new ArrayDeque<>(2);
+    private int prefixByteCount;
+    private int frameSize;
+    private @Nullable ByteBuf partialFrame;
+
+    FrameDecoder(ByteBufAllocator allocator, MemoryBudget memory, int maxFrameBytes) {
+        this.allocator = allocator;
+        this.memory = memory;
+        this.maxFrameBytes = maxFrameBytes;
+    }
+
+    /** Takes ownership of {@code input}. */
+    void addInput(ByteBuf input) {
+        memory.addBytes(input.readableBytes());
+        inputs.add(input);
+    }
+
+    /** The declared size of the frame that is being received, or 0. */
+    int getPartialFrameSize() {
+        return partialFrame == null ? 0 : frameSize;
+    }
+
+    /**
+     * Returns the next frame without its prefix, or null if more input is needed.
+     *
+     * @throws MalformedDataException if the declared size is out of range
+     */
+    @Nullable
+    ByteBuf pollFrame() {
+        ByteBuf frame = null;
+        while (frame == null && !inputs.isEmpty()) {
+            ByteBuf input = inputs.element();
+            if (readPrefix(input) && input.isReadable()) {
+                frame = readBody(input);
+            }
+            if (!input.isReadable()) {
+                inputs.remove().release();
+            }
+        }
+        if (frame != null) {
+            prefixByteCount = 0;
+            frameSize = 0;
+        }
+        return frame;
+    }
+
+    void releaseBuffers() {
+        for (ByteBuf input = inputs.poll(); input != null; input = inputs.poll()) {
+            memory.releaseBytes(input.readableBytes());
+            input.release();
+        }
+        if (partialFrame != null) {
+            memory.releaseBytes(partialFrame.capacity());
+            partialFrame.release();
+            partialFrame = null;
+        }
+    }
+
+    private boolean readPrefix(ByteBuf input) {
+        int readCount = Math.min(Integer.BYTES - prefixByteCount, input.readableBytes());
+        for (int i = 0; i < readCount; i++) {
+            frameSize = frameSize << 8 | input.readUnsignedByte();
+        }
+        prefixByteCount += readCount;
+        memory.releaseBytes(readCount);
+        if (prefixByteCount < Integer.BYTES) {
+            return false;
+        }
+        if (frameSize < MIN_FRAME_BYTES || frameSize > maxFrameBytes) {
+            throw new MalformedDataException("request size " + frameSize + " is outside " + MIN_FRAME_BYTES
+                    + " to socket.request.max.bytes=" + maxFrameBytes);
+        }
+        return true;
+    }
+
+    private @Nullable ByteBuf readBody(ByteBuf input) {
+        if (partialFrame == null && input.readableBytes() >= frameSize) {
+            return input.readRetainedSlice(frameSize);
+        }
+        int receivedBytes = partialFrame == null ? 0 : partialFrame.readableBytes();
+        int length = Math.min(frameSize - receivedBytes, input.readableBytes());
+        ByteBuf frame = ensureCapacity(receivedBytes + length).writeBytes(input, length);
+        memory.releaseBytes(length);
+        if (frame.readableBytes() < frameSize) {
+            return null;
+        }
+        partialFrame = null;
+        return frame;
+    }
+
+    private ByteBuf ensureCapacity(int requiredBytes) {
+        ByteBuf current = partialFrame;
+        if (current != null && current.capacity() >= requiredBytes) {
+            return current;
+        }
+        int capacity = (int) Math.min(frameSize, (long) requiredBytes * GROWTH_FACTOR);
+        ByteBuf larger = allocator.directBuffer(capacity, capacity);
+        memory.addBytes(capacity);
+        if (current != null) {
+            larger.writeBytes(current);
+            memory.releaseBytes(current.capacity());
+            current.release();
+        }
+        partialFrame = larger;
+        return larger;
+    }
+}

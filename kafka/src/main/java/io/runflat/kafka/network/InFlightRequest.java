@@ -1,0 +1,156 @@
+package io.runflat.kafka.network;
+
+import static io.runflat.common.Checks.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.EventLoop;
+import io.runflat.kafka.api.RequestContext;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.IntArrayList;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request from its dispatch until its response is written. It is the only {@link RequestContext} that connections
+ * create, and it adds what Produce and Fetch need.
+ */
+public final class InFlightRequest implements RequestContext {
+    /** The frame to write, which may be empty, or the reason to close the connection. */
+    record Outcome(
+            List<ByteBuf> segments, int sizeBytes, @Nullable String closeReason) {}
+
+    private final ClientConnection connection;
+    private final RequestHeaderData header;
+    private final ByteBuf frame;
+    private final int frameSize;
+    private final IntArrayList recordRanges;
+    private volatile @Nullable Outcome outcome;
+    private @Nullable Runnable writeListener;
+
+    InFlightRequest(ClientConnection connection, RequestHeaderData header, ByteBuf frame, IntArrayList recordRanges) {
+        this.connection = connection;
+        this.header = header;
+        this.frame = frame;
+        this.frameSize = frame.readableBytes();
+        this.recordRanges = recordRanges;
+    }
+
+    public ClientConnection getConnection() {
+        return connection;
+    }
+
+    /** Returns a Produce request's frame, which is valid until {@link #releaseFrame}. */
+    public ByteBuf getFrame() {
+        return frame;
+    }
+
+    /** The index in the frame of the non-null records field with this {@code ordinal}. */
+    public int getRecordsIndex(int ordinal) {
+        return frame.readerIndex() + recordRanges.getInt(2 * ordinal);
+    }
+
+    public int getRecordsLength(int ordinal) {
+        return recordRanges.getInt(2 * ordinal + 1);
+    }
+
+    /** The Produce handler calls this once, on any thread. The connection releases the frames of other APIs. */
+    public void releaseFrame() {
+        connection.releaseFrame(frame);
+    }
+
+    /** Runs {@code listener} on the connection's loop when the response leaves the queue. Call it before completing. */
+    public void setWriteListener(Runnable listener) {
+        writeListener = listener;
+    }
+
+    @Override
+    public short getVersion() {
+        return header.requestApiVersion();
+    }
+
+    @Override
+    public String getClientId() {
+        return Objects.requireNonNullElse(header.clientId(), "");
+    }
+
+    @Override
+    public String getListenerName() {
+        return connection.getListenerName();
+    }
+
+    @Override
+    public SocketAddress getRemoteAddress() {
+        return connection.getChannel().remoteAddress();
+    }
+
+    @Override
+    public KafkaPrincipal getPrincipal() {
+        return KafkaPrincipal.ANONYMOUS;
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return connection.getShard().getLoop();
+    }
+
+    @Override
+    public void sendResponse(ApiMessage response) {
+        List<ByteBuf> segments;
+        try {
+            segments = ResponseEncoder.encodeFrame(
+                    connection.getChannel().alloc(), header.correlationId(), response, getVersion());
+        } catch (RuntimeException e) {
+            closeConnection("cannot encode the response to " + this + ": " + e);
+            return;
+        }
+        completeRequest(
+                new Outcome(segments, Integer.BYTES + segments.getFirst().getInt(0), null));
+    }
+
+    /** Completes a Produce request with {@code acks=0}. */
+    public void omitResponse() {
+        completeRequest(new Outcome(List.of(), 0, null));
+    }
+
+    @Override
+    public void closeConnection(String reason) {
+        completeRequest(new Outcome(List.of(), 0, reason));
+    }
+
+    @Override
+    public String toString() {
+        return ApiKeys.forId(header.requestApiKey()).name + " v" + getVersion();
+    }
+
+    boolean isFetch() {
+        return header.requestApiKey() == ApiKeys.FETCH.id;
+    }
+
+    int getFrameSize() {
+        return frameSize;
+    }
+
+    @Nullable
+    Outcome getOutcome() {
+        return outcome;
+    }
+
+    void notifyWriteListener() {
+        if (writeListener != null) {
+            writeListener.run();
+        }
+    }
+
+    private void completeRequest(Outcome result) {
+        checkState(outcome == null, "request completed twice");
+        ResponseQueue responses = connection.getResponseQueue();
+        responses.addUnsentBytes(result.sizeBytes());
+        outcome = result;
+        responses.scheduleWrite();
+    }
+}

@@ -1,0 +1,41 @@
+package io.runflat.kafka.network;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Counts memory across all connections. Users check {@link #isExhausted} before they allocate. Thread-safe. */
+public final class MemoryBudget {
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicReference<@Nullable Object> overcommitOwner = new AtomicReference<>();
+
+    public MemoryBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public void addBytes(long byteCount) {
+        usedBytes.addAndGet(byteCount);
+    }
+
+    public void releaseBytes(long byteCount) {
+        usedBytes.addAndGet(-byteCount);
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    public boolean isExhausted() {
+        return usedBytes.get() >= limitBytes;
+    }
+
+    /** One owner at a time may exceed the limit, so that incomplete frames that fill the budget cannot deadlock. */
+    boolean tryAcquireOvercommit(Object owner) {
+        return overcommitOwner.compareAndSet(null, owner);
+    }
+
+    void releaseOvercommit() {
+        overcommitOwner.set(null);
+    }
+}

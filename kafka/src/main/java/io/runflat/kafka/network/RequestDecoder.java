@@ -1,0 +1,64 @@
+package io.runflat.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.MalformedDataException;
+import io.runflat.kafka.api.ApiRegistry;
+import org.agrona.collections.IntArrayList;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Decodes a frame and selects its handler. */
+final class RequestDecoder {
+    /** The limit for APIs other than Produce, whose fields are all copied to the heap. */
+    static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
+
+    record DecodedRequest(ApiRegistry.Api api, RequestHeaderData header, ApiMessage body, IntArrayList recordRanges) {}
+
+    private RequestDecoder() {}
+
+    static short getApiKey(ByteBuf frame) {
+        return frame.getShort(frame.readerIndex());
+    }
+
+    /** Throws an unchecked exception if the request is malformed or unsupported. */
+    static DecodedRequest decodeRequest(ByteBuf frame, ApiRegistry registry) {
+        short apiKey = getApiKey(frame);
+        short version = frame.getShort(frame.readerIndex() + Short.BYTES);
+        ApiRegistry.Api api = registry.findApi(apiKey);
+        if (api == null || !api.supportsVersion(version)) {
+            if (api != null && api.key() == ApiKeys.API_VERSIONS) {
+                return createVersionRefusal(api, frame.getInt(frame.readerIndex() + 2 * Short.BYTES));
+            }
+            throw new MalformedDataException("API key " + apiKey + " version " + version + " is not supported");
+        }
+        if (api.key() != ApiKeys.PRODUCE && frame.readableBytes() > MAX_CONTROL_REQUEST_BYTES) {
+            throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
+                    + MAX_CONTROL_REQUEST_BYTES);
+        }
+        RequestReader reader = new RequestReader(frame.nioBuffer().slice());
+        RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
+        ApiMessage body = api.key().messageType.newRequest();
+        body.read(reader, version);
+        return new DecodedRequest(api, header, body, reader.getRecordRanges());
+    }
+
+    /** A client that is newer than the broker expects a version 0 response and retries on the same connection. */
+    private static DecodedRequest createVersionRefusal(ApiRegistry.Api api, int correlationId) {
+        ApiVersionsResponseData response =
+                new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+        response.apiKeys()
+                .add(new ApiVersionsResponseData.ApiVersion()
+                        .setApiKey(api.key().id)
+                        .setMinVersion(api.minVersion())
+                        .setMaxVersion(api.maxVersion()));
+        return new DecodedRequest(
+                new ApiRegistry.Api(api.key(), (short) 0, (short) 0, (_, context) -> context.sendResponse(response)),
+                new RequestHeaderData().setRequestApiKey(api.key().id).setCorrelationId(correlationId),
+                new ApiVersionsRequestData(),
+                new IntArrayList());
+    }
+}

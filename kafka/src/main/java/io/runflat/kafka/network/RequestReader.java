@@ -1,0 +1,68 @@
+package io.runflat.kafka.network;
+
+import io.runflat.common.MalformedDataException;
+import java.nio.ByteBuffer;
+import org.agrona.collections.IntArrayList;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
+/**
+ * Feeds one frame to the generated decoders. It limits the number of decoded fields, because a field of one byte can
+ * become a hundred bytes of heap. Record batches stay in the frame, and only their positions are kept.
+ */
+final class RequestReader extends ByteBufferAccessor {
+    static final int MAX_ARRAY_LENGTH = 65_536;
+    static final int MAX_FIELD_COUNT = 1_000_000;
+
+    private final IntArrayList recordRanges = new IntArrayList();
+    private int fieldCount;
+
+    RequestReader(ByteBuffer frame) {
+        super(frame);
+    }
+
+    /** The index and the length of each non-null records field, in wire order. */
+    IntArrayList getRecordRanges() {
+        return recordRanges;
+    }
+
+    @Override
+    public MemoryRecords readRecords(int length) {
+        ByteBuffer frame = buffer();
+        int index = frame.position();
+        frame.position(Math.addExact(index, length));
+        recordRanges.addInt(index);
+        recordRanges.addInt(length);
+        return MemoryRecords.EMPTY;
+    }
+
+    /** The generated decoders call this only to refuse an array with more elements than remaining bytes. */
+    @Override
+    public int remaining() {
+        return Math.min(super.remaining(), MAX_ARRAY_LENGTH);
+    }
+
+    @Override
+    public short readShort() {
+        countField();
+        return super.readShort();
+    }
+
+    @Override
+    public int readInt() {
+        countField();
+        return super.readInt();
+    }
+
+    @Override
+    public int readUnsignedVarint() {
+        countField();
+        return super.readUnsignedVarint();
+    }
+
+    private void countField() {
+        if (++fieldCount > MAX_FIELD_COUNT) {
+            throw new MalformedDataException("request has more than " + MAX_FIELD_COUNT + " fields");
+        }
+    }
+}

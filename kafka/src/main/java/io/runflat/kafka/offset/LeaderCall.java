@@ -1,0 +1,90 @@
+package io.runflat.kafka.offset;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/** An action on one partition's leader, which completes at most once. Owned by the partition's shard. */
+final class LeaderCall {
+    private static final long RETRY_INTERVAL_MS = 10;
+    private static final int MAX_RETRY_COUNT = 50;
+
+    @FunctionalInterface
+    interface Action {
+        /** Calls one of the completing methods of {@code call}, now or later on the same loop. */
+        void runAction(Partition leader, LeaderCall call);
+    }
+
+    private final Shard shard;
+    private final PartitionId partitionId;
+    private final int leaderEpoch;
+    private final Action action;
+    private final Consumer<Errors> errorSink;
+    private final Runnable onComplete;
+    private int retryCount;
+    private boolean complete;
+
+    LeaderCall(
+            Shard shard,
+            PartitionId partitionId,
+            int leaderEpoch,
+            Action action,
+            Consumer<Errors> errorSink,
+            Runnable onComplete) {
+        this.shard = shard;
+        this.partitionId = partitionId;
+        this.leaderEpoch = leaderEpoch;
+        this.action = action;
+        this.errorSink = errorSink;
+        this.onComplete = onComplete;
+    }
+
+    EventLoop getLoop() {
+        return shard.getLoop();
+    }
+
+    void startAttempt() {
+        if (complete) {
+            return;
+        }
+        Partition partition = shard.findPartition(partitionId);
+        if (partition == null) {
+            completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
+            return;
+        }
+        Errors error = Partitions.checkLeader(partition, leaderEpoch);
+        if (error == Errors.NONE) {
+            action.runAction(partition, this);
+        } else if (!partition.isClosed() && partition.isLeadershipExpected()) {
+            retryOrFail(error);
+        } else {
+            completeWithError(error);
+        }
+    }
+
+    /** For a condition that usually ends within milliseconds, which is less than a client's retry backoff. */
+    void retryOrFail(Errors error) {
+        if (retryCount++ < MAX_RETRY_COUNT) {
+            shard.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::startAttempt);
+        } else {
+            completeWithError(error);
+        }
+    }
+
+    void completeWithError(Errors error) {
+        completeWithResult(() -> errorSink.accept(error));
+    }
+
+    /** Skips {@code writeResult} after a timeout, when another thread may be encoding the response. */
+    void completeWithResult(Runnable writeResult) {
+        if (!complete) {
+            complete = true;
+            writeResult.run();
+            onComplete.run();
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.runflat.kafka.offset;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.ScheduledTask;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.Shard;
+import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one request's {@link LeaderCall}s with one task and one timer per shard. */
+final class LeaderCalls {
+    private final Shards shards;
+    private final ClusterImage image;
+    private final Runnable onComplete;
+    private final Set<PartitionId> partitionIds = new HashSet<>();
+    private final SortedMap<Integer, ShardCalls> callsByShard = new TreeMap<>();
+    private final AtomicInteger incompleteShardCount = new AtomicInteger(1);
+
+    /** {@code onComplete} runs on any loop and sees the results of all calls. */
+    LeaderCalls(Shards shards, Runnable onComplete) {
+        this.shards = shards;
+        this.image = shards.getImage();
+        this.onComplete = onComplete;
+    }
+
+    void addCall(String topicName, int index, int leaderEpoch, Consumer<Errors> errorSink, LeaderCall.Action action) {
+        PartitionId partitionId =
+                Partitions.findPartitionId(image.topicsByName().get(topicName), index);
+        if (partitionId == null) {
+            errorSink.accept(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        } else if (!partitionIds.add(partitionId)) {
+            errorSink.accept(Errors.INVALID_REQUEST);
+        } else {
+            Shard shard = shards.getShard(partitionId);
+            ShardCalls group = callsByShard.computeIfAbsent(shard.getIndex(), _ -> new ShardCalls(shard.getLoop()));
+            group.calls.add(new LeaderCall(shard, partitionId, leaderEpoch, action, errorSink, group::onCallComplete));
+        }
+    }
+
+    void startCalls(long timeoutMs) {
+        incompleteShardCount.addAndGet(callsByShard.size());
+        callsByShard.values().forEach(group -> group.loop.execute(() -> group.startCalls(timeoutMs)));
+        onShardComplete();
+    }
+
+    private void onShardComplete() {
+        if (incompleteShardCount.decrementAndGet() == 0) {
+            onComplete.run();
+        }
+    }
+
+    private final class ShardCalls {
+        private final EventLoop loop;
+        private final List<LeaderCall> calls = new ArrayList<>();
+        private int completedCount;
+        private @Nullable ScheduledTask timer;
+
+        ShardCalls(EventLoop loop) {
+            this.loop = loop;
+        }
+
+        void startCalls(long timeoutMs) {
+            calls.forEach(LeaderCall::startAttempt);
+            if (completedCount < calls.size()) {
+                timer = loop.scheduleMs(
+                        timeoutMs, () -> calls.forEach(call -> call.completeWithError(Errors.REQUEST_TIMED_OUT)));
+            }
+        }
+
+        void onCallComplete() {
+            if (++completedCount == calls.size()) {
+                if (timer != null) {
+                    timer.cancel();
+                }
+                onShardComplete();
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.runflat.kafka.offset;
+
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.replication.Shards;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** ListOffsets. Both isolation levels get the same answers, since there are no transactions. */
+public final class ListOffsetsApi implements ApiFamily {
+    /** Below the clients' request timeouts, so that a stalled disk does not cost them the connection. */
+    private static final long TIMEOUT_MS = 10_000;
+
+    private final Shards shards;
+    private final Executor decompressionExecutor;
+
+    public ListOffsetsApi(Shards shards, Executor decompressionExecutor) {
+        this.shards = shards;
+        this.decompressionExecutor = decompressionExecutor;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.LIST_OFFSETS, 1, 11, ListOffsetsRequestData.class, this::listOffsets);
+    }
+
+    private void listOffsets(ListOffsetsRequestData request, RequestContext context) {
+        ListOffsetsResponseData response = new ListOffsetsResponseData();
+        LeaderCalls calls = new LeaderCalls(shards, () -> context.sendResponse(response));
+        for (ListOffsetsTopic topic : request.topics()) {
+            ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
+            response.topics().add(topicResponse);
+            for (ListOffsetsPartition partition : topic.partitions()) {
+                ListOffsetsPartitionResponse result =
+                        new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+                topicResponse.partitions().add(result);
+                calls.addCall(
+                        topic.name(),
+                        partition.partitionIndex(),
+                        partition.currentLeaderEpoch(),
+                        error -> result.setErrorCode(error.code()),
+                        (leader, call) -> new OffsetLookup(
+                                        leader,
+                                        call,
+                                        partition.timestamp(),
+                                        context.getVersion(),
+                                        result,
+                                        decompressionExecutor)
+                                .startLookup());
+            }
+        }
+        calls.startCalls(TIMEOUT_MS);
+    }
+}

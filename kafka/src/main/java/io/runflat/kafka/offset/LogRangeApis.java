@@ -1,0 +1,111 @@
+package io.runflat.kafka.offset;
+
+import io.runflat.common.LogPosition;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.Shards;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+
+/** OffsetForLeaderEpoch and DeleteRecords. */
+public final class LogRangeApis implements ApiFamily {
+    private final Shards shards;
+
+    public LogRangeApis(Shards shards) {
+        this.shards = shards;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(
+                ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, OffsetForLeaderEpochRequestData.class, this::findEpochEnds);
+        registry.register(ApiKeys.DELETE_RECORDS, 0, 2, DeleteRecordsRequestData.class, this::deleteRecords);
+    }
+
+    private void findEpochEnds(OffsetForLeaderEpochRequestData request, RequestContext context) {
+        OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+        LeaderCalls calls = new LeaderCalls(shards, () -> context.sendResponse(response));
+        for (OffsetForLeaderTopic topic : request.topics()) {
+            OffsetForLeaderTopicResult topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
+            response.topics().add(topicResult);
+            for (OffsetForLeaderPartition partition : topic.partitions()) {
+                EpochEndOffset result = new EpochEndOffset().setPartition(partition.partition());
+                topicResult.partitions().add(result);
+                calls.addCall(
+                        topic.topic(),
+                        partition.partition(),
+                        partition.currentLeaderEpoch(),
+                        error -> result.setErrorCode(error.code()),
+                        (leader, call) -> call.completeWithResult(() -> {
+                            LogPosition end = Partitions.findEpochEnd(leader, partition.leaderEpoch());
+                            if (end != null) {
+                                result.setLeaderEpoch(end.epoch()).setEndOffset(end.offset());
+                            }
+                        }));
+            }
+        }
+        calls.startCalls(RequestTimeouts.DEFAULT_MS);
+    }
+
+    private void deleteRecords(DeleteRecordsRequestData request, RequestContext context) {
+        DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+        LeaderCalls calls = new LeaderCalls(shards, () -> context.sendResponse(response));
+        int timeoutMs = RequestTimeouts.limitTimeout(request.timeoutMs());
+        for (DeleteRecordsTopic topic : request.topics()) {
+            DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+            response.topics().add(topicResult);
+            for (DeleteRecordsPartition partition : topic.partitions()) {
+                DeleteRecordsPartitionResult result = new DeleteRecordsPartitionResult()
+                        .setPartitionIndex(partition.partitionIndex())
+                        .setLowWatermark(-1);
+                topicResult.partitions().add(result);
+                calls.addCall(
+                        topic.name(),
+                        partition.partitionIndex(),
+                        Partition.ANY_EPOCH,
+                        error -> result.setErrorCode(error.code()),
+                        (leader, call) -> advanceLogStart(leader, call, partition.offset(), timeoutMs, result));
+            }
+        }
+        calls.startCalls(timeoutMs);
+    }
+
+    private static void advanceLogStart(
+            Partition leader, LeaderCall call, long offset, int timeoutMs, DeleteRecordsPartitionResult result) {
+        long startOffset = offset == DeleteRecordsRequest.HIGH_WATERMARK ? leader.getHighWatermark() : offset;
+        if (leader.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            call.completeWithError(Errors.INVALID_TOPIC_EXCEPTION);
+        } else if (!leader.isMarkerCommitted()) {
+            call.retryOrFail(Errors.LEADER_NOT_AVAILABLE);
+        } else if (startOffset < 0 || startOffset > leader.getHighWatermark()) {
+            call.completeWithError(Errors.OFFSET_OUT_OF_RANGE);
+        } else {
+            leader.advanceLogStartOffset(startOffset, timeoutMs, error -> {
+                if (error == PartitionError.NONE) {
+                    call.completeWithResult(() -> result.setLowWatermark(leader.getLogStartOffset()));
+                } else {
+                    call.completeWithError(Partitions.convertError(error));
+                }
+            });
+        }
+    }
+}

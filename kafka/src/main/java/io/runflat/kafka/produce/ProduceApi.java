@@ -1,0 +1,40 @@
+package io.runflat.kafka.produce;
+
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.replication.Shards;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Passes each Produce request to its connection's {@link ProducePipeline}. */
+public final class ProduceApi implements ApiFamily {
+    private static final AttributeKey<ProducePipeline> PIPELINE = AttributeKey.valueOf(ProduceApi.class, "pipeline");
+
+    private final Shards shards;
+    private final Executor decompressionExecutor;
+
+    public ProduceApi(Shards shards, Executor decompressionExecutor) {
+        this.shards = shards;
+        this.decompressionExecutor = decompressionExecutor;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.PRODUCE, 3, 13, ProduceRequestData.class, this::handleRequest);
+    }
+
+    private void handleRequest(ProduceRequestData request, RequestContext context) {
+        InFlightRequest inFlight = (InFlightRequest) context;
+        Attribute<ProducePipeline> pipeline =
+                inFlight.getConnection().getChannel().attr(PIPELINE);
+        if (pipeline.get() == null) {
+            pipeline.set(new ProducePipeline(inFlight.getConnection(), shards, decompressionExecutor));
+        }
+        pipeline.get().submitRequest(request, inFlight);
+    }
+}

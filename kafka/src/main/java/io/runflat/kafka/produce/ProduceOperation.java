@@ -1,0 +1,133 @@
+package io.runflat.kafka.produce;
+
+import io.runflat.common.Clock;
+import io.runflat.common.PartitionId;
+import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.protocol.BrokerAddress;
+import io.runflat.kafka.protocol.LeaderHint;
+import io.runflat.replication.Shards;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Produce request. Its parts are the dispatch and one {@link ShardAppend} per shard. Each part fills only its own
+ * partition responses, and the part that completes last sends the response.
+ */
+final class ProduceOperation {
+    private static final int MIN_TIMEOUT_MS = 100;
+    private static final int MAX_TIMEOUT_MS = 60_000;
+    private static final int MIN_STORAGE_ERROR_VERSION = 4;
+    private static final int MIN_HINT_VERSION = 10;
+
+    private final InFlightRequest request;
+    private final Shards shards;
+    private final short acks;
+    private final int timeoutMs;
+    private final long arrivalTimeMs;
+    private final ProduceResponseData response = new ProduceResponseData();
+    private final AtomicInteger unappendedPartCount = new AtomicInteger(1);
+    private final AtomicInteger incompletePartCount = new AtomicInteger(1);
+    private volatile @Nullable Errors lastError;
+    private volatile long responseTimeMs = Long.MAX_VALUE;
+
+    ProduceOperation(ProduceRequestData data, InFlightRequest request, Shards shards) {
+        this.request = request;
+        this.shards = shards;
+        this.acks = data.acks();
+        // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
+        this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
+        this.arrivalTimeMs = getClock().getMonotonicMs();
+    }
+
+    short getVersion() {
+        return request.getVersion();
+    }
+
+    int getTimeoutMs() {
+        return timeoutMs;
+    }
+
+    long getArrivalTimeMs() {
+        return arrivalTimeMs;
+    }
+
+    /** When a response with an error was written; {@link Long#MAX_VALUE} until then. */
+    long getResponseTimeMs() {
+        return responseTimeMs;
+    }
+
+    TopicProduceResponse addTopicResponse(TopicProduceData topicData) {
+        TopicProduceResponse topicResponse =
+                new TopicProduceResponse().setName(topicData.name()).setTopicId(topicData.topicId());
+        response.responses().add(topicResponse);
+        return topicResponse;
+    }
+
+    void setError(PartitionProduceResponse partitionResponse, @Nullable PartitionId partitionId, ApiError error) {
+        Errors code = error.is(Errors.KAFKA_STORAGE_ERROR) && getVersion() < MIN_STORAGE_ERROR_VERSION
+                ? Errors.NOT_LEADER_OR_FOLLOWER
+                : error.error();
+        lastError = code;
+        partitionResponse
+                .setErrorCode(code.code())
+                .setErrorMessage(error.message())
+                .setBaseOffset(-1)
+                .setLogAppendTimeMs(-1);
+        LeaderHint hint = LeaderHint.findHint(shards.getImage(), partitionId, code.code(), request.getListenerName());
+        if (hint != null && getVersion() >= MIN_HINT_VERSION) {
+            partitionResponse.currentLeader().setLeaderId(hint.leader().id()).setLeaderEpoch(hint.leaderEpoch());
+            addEndpoint(hint.leader());
+        }
+    }
+
+    void addPart() {
+        unappendedPartCount.incrementAndGet();
+        incompletePartCount.incrementAndGet();
+    }
+
+    /** The part no longer uses the frame. */
+    void onPartAppended() {
+        if (unappendedPartCount.decrementAndGet() == 0) {
+            request.releaseFrame();
+        }
+    }
+
+    void onPartComplete() {
+        if (incompletePartCount.decrementAndGet() > 0) {
+            return;
+        }
+        Errors error = lastError;
+        if (error != null) {
+            request.setWriteListener(() -> responseTimeMs = getClock().getMonotonicMs());
+        }
+        if (acks != 0) {
+            request.sendResponse(response);
+        } else if (error == null) {
+            request.omitResponse();
+        } else {
+            request.closeConnection("Produce with acks=0 failed with " + error);
+        }
+    }
+
+    private synchronized void addEndpoint(BrokerAddress broker) {
+        if (response.nodeEndpoints().find(broker.id()) == null) {
+            response.nodeEndpoints()
+                    .add(new ProduceResponseData.NodeEndpoint()
+                            .setNodeId(broker.id())
+                            .setHost(broker.host())
+                            .setPort(broker.port())
+                            .setRack(broker.rack()));
+        }
+    }
+
+    private Clock getClock() {
+        return request.getLoop().getClock();
+    }
+}

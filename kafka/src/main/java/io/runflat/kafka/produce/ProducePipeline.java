@@ -1,0 +1,107 @@
+package io.runflat.kafka.produce;
+
+import io.runflat.common.PartitionId;
+import io.runflat.kafka.network.ClientConnection;
+import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
+
+/** Splits one connection's Produce requests by shard. Owned by the connection's event loop. */
+final class ProducePipeline {
+    private record UnresolvedPartition(TopicReference topic, int index) {}
+
+    private final ClientConnection connection;
+    private final Shards shards;
+    private final List<AppendQueue> queues;
+    private final RetryFence<UnresolvedPartition> unknownPartitions = new RetryFence<>();
+
+    ProducePipeline(ClientConnection connection, Shards shards, Executor decompressionExecutor) {
+        this.connection = connection;
+        this.shards = shards;
+        this.queues = shards.getShards().stream()
+                .map(shard -> new AppendQueue(shard, decompressionExecutor))
+                .toList();
+    }
+
+    void submitRequest(ProduceRequestData data, InFlightRequest request) {
+        ProduceOperation operation = new ProduceOperation(data, request, shards);
+        List<ShardAppend> appends = new ArrayList<>(queues.size());
+        for (AppendQueue queue : queues) {
+            appends.add(new ShardAppend(operation, queue));
+        }
+        unknownPartitions.removeExpired(operation);
+        int recordsOrdinal = 0;
+        for (TopicProduceData topicData : data.topicData()) {
+            TopicReference reference = new TopicReference(topicData.name(), topicData.topicId());
+            TopicInfo topic = reference.findTopic(connection.getShard().getImage());
+            ApiError topicError = checkTopic(data, topic);
+            TopicProduceResponse topicResponse = operation.addTopicResponse(topicData);
+            for (PartitionProduceData partitionData : topicData.partitionData()) {
+                PartitionProduceResponse response = new PartitionProduceResponse().setIndex(partitionData.index());
+                topicResponse.partitionResponses().add(response);
+                boolean hasRecords = partitionData.records() != null;
+                int index = hasRecords ? request.getRecordsIndex(recordsOrdinal) : 0;
+                int length = hasRecords ? request.getRecordsLength(recordsOrdinal++) : 0;
+                PartitionId partitionId = Partitions.findPartitionId(topic, partitionData.index());
+                BatchRange batch = new BatchRange(request.getFrame(), index, length);
+                if (topicError.isFailure()) {
+                    operation.setError(response, null, topicError);
+                } else if (topic == null || partitionId == null) {
+                    unknownPartitions.addRefusal(
+                            new UnresolvedPartition(reference, partitionData.index()),
+                            RetryFence.Identity.readIdentity(batch),
+                            operation);
+                    operation.setError(response, null, new ApiError(reference.getMissingError(topic)));
+                } else if (!unknownPartitions.isEmpty()
+                        && unknownPartitions.isBlocked(
+                                new UnresolvedPartition(reference, partitionData.index()),
+                                RetryFence.Identity.readIdentity(batch))) {
+                    operation.setError(response, null, RetryFence.BLOCKED_ERROR);
+                } else {
+                    appends.get(partitionId.getShardIndex(queues.size()))
+                            .addBatch(partitionId, topic.config(), batch, response);
+                }
+            }
+        }
+        submitAppends(operation, appends);
+    }
+
+    /** The connection's own shard comes last, so that the other shards work in parallel with it. */
+    private void submitAppends(ProduceOperation operation, List<ShardAppend> appends) {
+        int ownIndex = connection.getShard().getIndex();
+        for (int i = 1; i <= appends.size(); i++) {
+            int shardIndex = (ownIndex + i) % appends.size();
+            ShardAppend append = appends.get(shardIndex);
+            if (!append.isEmpty()) {
+                operation.addPart();
+                AppendQueue queue = queues.get(shardIndex);
+                connection.runOnShard(queue.getShard(), () -> queue.addAppend(append));
+            }
+        }
+        operation.onPartAppended();
+        operation.onPartComplete();
+    }
+
+    private static ApiError checkTopic(ProduceRequestData data, @Nullable TopicInfo topic) {
+        if (data.acks() < -1 || data.acks() > 1) {
+            return new ApiError(Errors.INVALID_REQUIRED_ACKS, "acks must be -1, 0 or 1, not " + data.acks());
+        }
+        if (topic != null && topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            return new ApiError(Errors.INVALID_TOPIC_EXCEPTION, "clients cannot write to " + topic.name());
+        }
+        return ApiError.NONE;
+    }
+}

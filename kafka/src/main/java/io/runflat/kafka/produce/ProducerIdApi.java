@@ -1,0 +1,112 @@
+package io.runflat.kafka.produce;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.Shards;
+import java.util.ArrayDeque;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Gives each idempotent producer a new ID. It keeps one whole block in reserve, so that producers can start while no
+ * controller is active. The blocks belong to the first shard's event loop.
+ */
+public final class ProducerIdApi implements ApiFamily {
+    private static final int BLOCK_COUNT = 2;
+    private static final long ALLOCATION_TIMEOUT_MS = 2000;
+    private static final long RETRY_INTERVAL_MS = 50;
+    private static final int MAX_WAIT_RETRY_COUNT = 10;
+
+    private final int brokerId;
+    private final Shards shards;
+    private final ControllerChannel controller;
+    private final EventLoop loop;
+    private final ArrayDeque<AllocateProducerIdsRequest.Response> blocks = new ArrayDeque<>();
+    private int usedIdCount;
+    private boolean allocating;
+    private volatile boolean stopped;
+
+    public ProducerIdApi(int brokerId, Shards shards, ControllerChannel controller) {
+        this.brokerId = brokerId;
+        this.shards = shards;
+        this.controller = controller;
+        this.loop = shards.getShards().getFirst().getLoop();
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(ApiKeys.INIT_PRODUCER_ID, 0, 5, InitProducerIdRequestData.class, this::initProducerId);
+    }
+
+    public void startPrefetching() {
+        loop.execute(this::allocateBlock);
+    }
+
+    public void stopPrefetching() {
+        stopped = true;
+    }
+
+    private void initProducerId(InitProducerIdRequestData request, RequestContext context) {
+        if (request.transactionalId() != null) {
+            // Clients report this error to the application. They retry the coordinator errors without a limit.
+            sendError(context, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+        } else {
+            loop.execute(() -> assignId(context, MAX_WAIT_RETRY_COUNT));
+        }
+    }
+
+    private void assignId(RequestContext context, int remainingRetryCount) {
+        AllocateProducerIdsRequest.Response block = blocks.peek();
+        if (block != null) {
+            context.sendResponse(new InitProducerIdResponseData().setProducerId(block.firstProducerId() + usedIdCount));
+            if (++usedIdCount == block.count()) {
+                blocks.remove();
+                usedIdCount = 0;
+                allocateBlock();
+            }
+        } else if (remainingRetryCount > 0) {
+            loop.scheduleMs(RETRY_INTERVAL_MS, () -> assignId(context, remainingRetryCount - 1));
+        } else {
+            sendError(context, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        }
+    }
+
+    private void allocateBlock() {
+        if (allocating || stopped || blocks.size() >= BLOCK_COUNT) {
+            return;
+        }
+        allocating = true;
+        BrokerInfo broker = shards.getImage().brokers().get(brokerId);
+        if (broker == null) {
+            loop.scheduleMs(RETRY_INTERVAL_MS, this::finishAllocation);
+            return;
+        }
+        controller.send(
+                new AllocateProducerIdsRequest(brokerId, broker.epoch()), ALLOCATION_TIMEOUT_MS, loop, block -> {
+                    if (block.error() == ControllerError.NONE) {
+                        blocks.add(block);
+                        finishAllocation();
+                    } else {
+                        loop.scheduleMs(RETRY_INTERVAL_MS, this::finishAllocation);
+                    }
+                });
+    }
+
+    private void finishAllocation() {
+        allocating = false;
+        allocateBlock();
+    }
+
+    private static void sendError(RequestContext context, Errors error) {
+        context.sendResponse(
+                new InitProducerIdResponseData().setErrorCode(error.code()).setProducerEpoch((short) -1));
+    }
+}

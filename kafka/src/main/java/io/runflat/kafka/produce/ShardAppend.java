@@ -1,0 +1,162 @@
+package io.runflat.kafka.produce;
+
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.PartitionId;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.kafka.record.BatchValidator;
+import io.runflat.kafka.record.DecompressionLimitException;
+import io.runflat.kafka.record.RecordReader;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.AppendCallback;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.jspecify.annotations.Nullable;
+
+/** The batches of one request for one shard. Ownership passes between threads with the tasks that process it. */
+final class ShardAppend {
+    /** About a millisecond of gzip, the slowest codec. */
+    static final int MAX_INLINE_DECOMPRESSED_BYTES = 256 * 1024;
+
+    static final long MAX_DECOMPRESSED_BYTES = 512 << 20;
+
+    private final ProduceOperation operation;
+    private final AppendQueue queue;
+    private final List<Batch> batches = new ArrayList<>();
+    private int validatedCount;
+    private long decompressedBytes;
+    private int completedCount;
+
+    ShardAppend(ProduceOperation operation, AppendQueue queue) {
+        this.operation = operation;
+        this.queue = queue;
+    }
+
+    void addBatch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response) {
+        batches.add(new Batch(partitionId, config, range, response));
+    }
+
+    boolean isEmpty() {
+        return batches.isEmpty();
+    }
+
+    /** Validates as much as an event loop can afford, and returns whether that was everything. */
+    boolean tryValidateInline() {
+        try {
+            for (; validatedCount < batches.size(); validatedCount++) {
+                batches.get(validatedCount).validateBatch(MAX_INLINE_DECOMPRESSED_BYTES - decompressedBytes);
+            }
+            return true;
+        } catch (DecompressionLimitException _) {
+            return false;
+        }
+    }
+
+    void validateRemaining() {
+        for (; validatedCount < batches.size(); validatedCount++) {
+            Batch batch = batches.get(validatedCount);
+            long limitBytes = Math.min(RecordReader.MAX_DECOMPRESSED_BYTES, MAX_DECOMPRESSED_BYTES - decompressedBytes);
+            try {
+                batch.validateBatch(limitBytes);
+            } catch (DecompressionLimitException e) {
+                decompressedBytes += limitBytes;
+                batch.validationError = new ApiError(Errors.MESSAGE_TOO_LARGE, e.getMessage());
+            }
+        }
+    }
+
+    void appendBatches() {
+        queue.getFence().removeExpired(operation);
+        for (Batch batch : batches) {
+            batch.appendBatch();
+        }
+        operation.onPartAppended();
+    }
+
+    private final class Batch implements AppendCallback {
+        private final PartitionId partitionId;
+        private final TopicConfig config;
+        private final BatchRange range;
+        private final RetryFence.Identity identity;
+        private final PartitionProduceResponse response;
+        private ApiError validationError = ApiError.NONE;
+        private @Nullable Partition partition;
+
+        Batch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response) {
+            this.partitionId = partitionId;
+            this.config = config;
+            this.range = range;
+            this.identity = RetryFence.Identity.readIdentity(range);
+            this.response = response;
+        }
+
+        void validateBatch(long limitBytes) {
+            validationError = BatchValidator.checkHeader(
+                    range.frame(), range.index(), range.length(), config, operation.getVersion());
+            if (validationError.isFailure()) {
+                return;
+            }
+            try {
+                decompressedBytes += BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
+            } catch (MalformedDataException e) {
+                // The bytes decompressed before the error are not known, so the whole limit counts as used.
+                decompressedBytes += limitBytes;
+                validationError = new ApiError(Errors.INVALID_RECORD, e.getMessage());
+            }
+        }
+
+        void appendBatch() {
+            if (queue.getFence().isBlocked(partitionId, identity)) {
+                operation.setError(response, partitionId, RetryFence.BLOCKED_ERROR);
+                completeBatch();
+                return;
+            }
+            partition = queue.getShard().findPartition(partitionId);
+            if (validationError.isFailure()) {
+                failBatch(validationError);
+            } else if (partition == null) {
+                failBatch(new ApiError(Errors.NOT_LEADER_OR_FOLLOWER));
+            } else {
+                if (config.logAppendTime()) {
+                    long nowMs = queue.getShard().getLoop().getClock().getWallClockMs();
+                    BatchValidator.setLogAppendTime(range.frame(), range.index(), nowMs);
+                    response.setLogAppendTimeMs(nowMs);
+                }
+                partition.append(range.frame(), range.index(), range.length(), operation.getTimeoutMs(), this);
+            }
+        }
+
+        @Override
+        public void onAppendComplete(PartitionError error, long baseOffset) {
+            // With UNKNOWN_PRODUCER_ID, producers use the log start offset to tell retention from data loss.
+            if (partition != null && !partition.isClosed()) {
+                response.setLogStartOffset(partition.getLogStartOffset());
+            }
+            if (error == PartitionError.NONE) {
+                response.setBaseOffset(baseOffset);
+                completeBatch();
+            } else {
+                failBatch(new ApiError(Partitions.convertError(error)));
+            }
+        }
+
+        private void failBatch(ApiError error) {
+            if (error.error().exception() instanceof RetriableException) {
+                queue.getFence().addRefusal(partitionId, identity, operation);
+            }
+            operation.setError(response, partitionId, error);
+            completeBatch();
+        }
+
+        private void completeBatch() {
+            if (++completedCount == batches.size()) {
+                operation.onPartComplete();
+            }
+        }
+    }
+}

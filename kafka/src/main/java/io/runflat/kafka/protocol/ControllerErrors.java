@@ -1,0 +1,19 @@
+package io.runflat.kafka.protocol;
+
+import io.runflat.controller.protocol.ControllerError;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Translates the controller's results for clients. */
+public final class ControllerErrors {
+    private ControllerErrors() {}
+
+    public static Errors convertError(ControllerError error) {
+        return switch (error) {
+            case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
+            case STALE_LEADER_EPOCH -> Errors.FENCED_LEADER_EPOCH;
+            case STALE_PARTITION_EPOCH -> Errors.INVALID_UPDATE_VERSION;
+            case DIRECTORY_ROLLED_BACK -> Errors.UNKNOWN_SERVER_ERROR;
+            default -> Errors.valueOf(error.name());
+        };
+    }
+}

@@ -1,0 +1,111 @@
+package io.runflat.kafka.record;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.RecordBatches;
+import io.runflat.metadata.TopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.requests.ApiError;
+
+/** Checks the records field of a Produce request and corrects the batch's maximum timestamp in place. */
+public final class BatchValidator {
+    private static final int TRANSACTIONAL_FLAG = 0x10;
+    private static final int CONTROL_FLAG = 0x20;
+    private static final int MIN_ZSTD_PRODUCE_VERSION = 7;
+    private static final int MAGIC_END_INDEX = 17;
+
+    private BatchValidator() {}
+
+    /** Checks all that needs no decompression. Returns {@link ApiError#NONE} for exactly one well-formed batch. */
+    public static ApiError checkHeader(ByteBuf buffer, int index, int length, TopicConfig config, short version) {
+        if (length >= MAGIC_END_INDEX && RecordBatches.getMagic(buffer, index) != RecordBatches.MAGIC) {
+            return createInvalidRecordError(
+                    "batch has magic " + RecordBatches.getMagic(buffer, index) + "; only magic 2 is supported");
+        }
+        if (length == 0) {
+            return createInvalidRecordError("records must contain exactly one batch but are empty");
+        }
+        if (length > config.maxMessageBytes()) {
+            return new ApiError(
+                    Errors.MESSAGE_TOO_LARGE,
+                    "batch size " + length + " exceeds max.message.bytes=" + config.maxMessageBytes());
+        }
+        if (!RecordBatches.isValid(buffer, index, index + length)) {
+            return new ApiError(Errors.CORRUPT_MESSAGE, "batch has an invalid size, last offset delta or checksum");
+        }
+        if (RecordBatches.getSize(buffer, index) != length) {
+            return createInvalidRecordError("records must contain exactly one batch");
+        }
+        int recordCount = RecordBatches.getRecordCount(buffer, index);
+        int lastOffsetDelta = RecordBatches.getLastOffsetDelta(buffer, index);
+        if (recordCount != lastOffsetDelta + 1L) {
+            return createInvalidRecordError(
+                    "record count " + recordCount + " does not match last offset delta " + lastOffsetDelta);
+        }
+        long producerId = RecordBatches.getProducerId(buffer, index);
+        short producerEpoch = RecordBatches.getProducerEpoch(buffer, index);
+        int baseSequence = RecordBatches.getBaseSequence(buffer, index);
+        if (producerId != RecordBatches.NO_PRODUCER_ID && (producerId < 0 || producerEpoch < 0 || baseSequence < 0)) {
+            return createInvalidRecordError("producer ID " + producerId + ", producer epoch " + producerEpoch
+                    + " and base sequence " + baseSequence + " must not be negative");
+        }
+        return checkAttributes(RecordBatches.getAttributes(buffer, index), version);
+    }
+
+    /**
+     * Checks every record of a batch that passed {@link #checkHeader}, and returns the number of bytes decompressed.
+     *
+     * @throws MalformedDataException if the records are invalid
+     * @throws DecompressionLimitException if they decompress to more than {@code limitBytes}
+     */
+    public static long checkRecords(ByteBuf buffer, int index, long limitBytes) {
+        int recordCount = RecordBatches.getRecordCount(buffer, index);
+        try (RecordReader reader = RecordReader.openBatch(buffer, index, limitBytes)) {
+            long maxTimestamp = Long.MIN_VALUE;
+            for (int i = 0; i < recordCount; i++) {
+                reader.readRecord();
+                if (reader.getOffsetDelta() != i) {
+                    throw new MalformedDataException("record " + i + " has offset delta " + reader.getOffsetDelta());
+                }
+                maxTimestamp = Math.max(maxTimestamp, reader.getTimestamp());
+            }
+            if (reader.hasRemainingBytes()) {
+                throw new MalformedDataException("the batch has data after its " + recordCount + " records");
+            }
+            if (maxTimestamp != RecordBatches.getMaxTimestamp(buffer, index)) {
+                RecordBatches.setAttributesAndMaxTimestamp(
+                        buffer, index, RecordBatches.getAttributes(buffer, index), maxTimestamp);
+            }
+            return reader.getDecompressedBytes();
+        }
+    }
+
+    public static void setLogAppendTime(ByteBuf buffer, int index, long timestampMs) {
+        int attributes = RecordBatches.getAttributes(buffer, index) | RecordReader.LOG_APPEND_TIME_FLAG;
+        RecordBatches.setAttributesAndMaxTimestamp(buffer, index, (short) attributes, timestampMs);
+    }
+
+    private static ApiError checkAttributes(short attributes, short version) {
+        if ((attributes & CONTROL_FLAG) != 0) {
+            return createInvalidRecordError("clients cannot write control batches");
+        }
+        if ((attributes & TRANSACTIONAL_FLAG) != 0) {
+            return createInvalidRecordError("Runflat does not support transactions");
+        }
+        if ((attributes & RecordReader.LOG_APPEND_TIME_FLAG) != 0) {
+            return new ApiError(Errors.INVALID_TIMESTAMP, "a producer cannot set the timestamp type LogAppendTime");
+        }
+        if ((attributes & ~RecordReader.CODEC_MASK) != 0) {
+            return createInvalidRecordError("batch has unsupported attributes " + attributes);
+        }
+        if (attributes == CompressionType.ZSTD.id && version < MIN_ZSTD_PRODUCE_VERSION) {
+            return new ApiError(Errors.UNSUPPORTED_COMPRESSION_TYPE, "zstd requires Produce v7, not v" + version);
+        }
+        return ApiError.NONE;
+    }
+
+    private static ApiError createInvalidRecordError(String message) {
+        return new ApiError(Errors.INVALID_RECORD, message);
+    }
+}

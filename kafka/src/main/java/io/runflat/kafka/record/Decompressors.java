@@ -1,0 +1,82 @@
+package io.runflat.kafka.record;
+
+import io.runflat.common.MalformedDataException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+
+/** Opens decompression streams whose memory does not depend on sizes that the input declares. */
+public final class Decompressors {
+    /** Indexed by the codec ID in a batch's attributes. */
+    private static final List<Compression> CODECS = List.of(
+            Compression.NONE,
+            Compression.gzip().build(),
+            Compression.snappy().build(),
+            Compression.lz4().build(),
+            Compression.zstd().build());
+
+    private static final long SNAPPY_STREAM_MAGIC = 0x82534E4150505900L;
+    private static final int SNAPPY_STREAM_HEADER_SIZE = 16;
+
+    private Decompressors() {}
+
+    /** Loads the native libraries, which writes and reads temporary files and so must not happen on an event loop. */
+    public static void loadCodecs() {
+        for (Compression codec : CODECS) {
+            ByteBufferOutputStream compressed = new ByteBufferOutputStream(128);
+            try {
+                try (OutputStream output = codec.wrapForOutput(compressed, RecordBatch.MAGIC_VALUE_V2)) {
+                    output.write(new byte[64]);
+                }
+                ByteBuffer source = compressed.buffer().flip();
+                try (InputStream input = openStream(codec.type().id, source, 64, BufferSupplier.NO_CACHING)) {
+                    var _ = input.read();
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot load the " + codec.type() + " codec", e);
+            }
+        }
+    }
+
+    static InputStream openStream(int codecId, ByteBuffer source, long limitBytes, BufferSupplier buffers) {
+        if (codecId >= CODECS.size()) {
+            throw new MalformedDataException("unknown compression codec " + codecId);
+        }
+        if (codecId == CompressionType.SNAPPY.id && sumSnappyBlockSizes(source.duplicate()) > limitBytes) {
+            throw new DecompressionLimitException(limitBytes);
+        }
+        return CODECS.get(codecId).wrapForInput(source, RecordBatch.MAGIC_VALUE_V2, buffers);
+    }
+
+    /**
+     * The Snappy library allocates each block's declared sizes, so they are checked first. Java clients send a stream
+     * of length-prefixed blocks, and librdkafka sends one raw block.
+     */
+    private static long sumSnappyBlockSizes(ByteBuffer source) {
+        if (source.remaining() < SNAPPY_STREAM_HEADER_SIZE
+                || source.getLong(source.position()) != SNAPPY_STREAM_MAGIC) {
+            return Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(source));
+        }
+        long totalBytes = 0;
+        source.position(source.position() + SNAPPY_STREAM_HEADER_SIZE);
+        while (source.hasRemaining()) {
+            int blockLength = source.getInt();
+            if (blockLength <= 0 || blockLength > source.remaining()) {
+                throw new MalformedDataException("invalid Snappy block length " + blockLength);
+            }
+            int endPosition = source.position() + blockLength;
+            totalBytes += Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(source));
+            source.position(endPosition);
+        }
+        return totalBytes;
+    }
+}
