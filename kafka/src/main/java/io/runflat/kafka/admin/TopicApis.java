@@ -87,8 +87,8 @@ public final class TopicApis implements ApiFamily {
                 });
             }
         }
-        Predicate<ClusterImage> applied =
-                image -> request.validateOnly() || createdIds.stream().allMatch(id -> image.topics().containsKey(id));
+        Predicate<ClusterImage> applied = image -> request.validateOnly()
+                || createdIds.stream().allMatch(id -> image.topics().containsKey(id));
         batch.sendRequest(
                 topics -> new CreateTopicsRequest(topics, defaults, request.validateOnly()),
                 CreateTopicsRequest.Response::results,
@@ -127,7 +127,8 @@ public final class TopicApis implements ApiFamily {
             }
             response.responses().add(result);
         }
-        Predicate<ClusterImage> applied = image -> deletedIds.stream().noneMatch(id -> image.topics().containsKey(id));
+        Predicate<ClusterImage> applied =
+                image -> deletedIds.stream().noneMatch(id -> image.topics().containsKey(id));
         batch.sendRequest(
                 DeleteTopicsRequest::new,
                 Outcome.Response::outcomes,
