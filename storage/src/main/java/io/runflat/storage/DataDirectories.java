@@ -3,6 +3,9 @@ package io.runflat.storage;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
+import io.runflat.storage.directory.DirectoryRecovery;
+import io.runflat.storage.io.DirectoryContext;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,16 @@ public final class DataDirectories {
             IoLoops ioLoops,
             RandomGenerator random,
             ByteBufAllocator allocator) {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException("No storage engine for " + path));
+        DirectoryContext context = DirectoryContext.create(path, config, fileSystem, ioLoops.backgroundLoop());
+        CompletableFuture<DataDirectory> opened = new CompletableFuture<>();
+        ioLoops.backgroundLoop().execute(() -> {
+            try {
+                opened.complete(
+                        new DirectoryRecovery(context, shardLoops, ioLoops, random, allocator).recoverDirectory());
+            } catch (IOException | RuntimeException e) {
+                opened.completeExceptionally(e);
+            }
+        });
+        return opened;
     }
 }

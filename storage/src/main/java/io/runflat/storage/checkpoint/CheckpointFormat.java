@@ -1,0 +1,26 @@
+package io.runflat.storage.checkpoint;
+
+/**
+ * A checkpoint is a sequence of records: length, checksum, type and body. It has a header, then for each log its unflushed
+ * runs and its state, then the summary. The checksum is salted with the record's position and type.
+ */
+final class CheckpointFormat {
+    static final String FILE_NAME = "checkpoint";
+    static final int MAGIC = 0x52464350; // "RFCP"
+    static final int FORMAT_VERSION = 1;
+    static final int RECORD_HEADER_SIZE = 9;
+
+    static final byte HEADER = 1;
+    static final byte BATCHES = 2;
+
+    /** The number of preceding runs that belong to the log, and its state. */
+    static final byte LOG = 3;
+
+    static final byte SUMMARY = 4;
+
+    private CheckpointFormat() {}
+
+    static long computeSalt(long position, byte type) {
+        return position << Byte.SIZE | Byte.toUnsignedInt(type);
+    }
+}

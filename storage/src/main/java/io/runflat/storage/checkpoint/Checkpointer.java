@@ -1,0 +1,148 @@
+package io.runflat.storage.checkpoint;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.file.DiskFullException;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.BackgroundQueue;
+import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.log.DirectoryServices;
+import io.runflat.storage.log.ImageCollector;
+import io.runflat.storage.log.LogImage;
+import io.runflat.storage.log.ShardLogStore;
+import io.runflat.storage.wal.WalCursor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one checkpoint at a time: notes the WAL cursor, writes the images of all shards, syncs the segments, commits the
+ * file and frees the WAL files before the cursor. It never waits for the WAL, which may be waiting for it. Owned by the
+ * background loop.
+ */
+public final class Checkpointer {
+    private final DirectoryServices services;
+    private final DirectoryContext context;
+    private final BackgroundQueue background;
+    private final List<ShardLogStore> stores;
+    private final Function<WalCursor, CheckpointSummary> summaryFactory;
+    private final ByteBuffer staging;
+    private @Nullable Attempt attempt;
+    private boolean requested;
+    private long lastSizeBytes;
+
+    public Checkpointer(
+            DirectoryServices services,
+            List<ShardLogStore> stores,
+            Function<WalCursor, CheckpointSummary> summaryFactory) {
+        this.services = services;
+        this.context = services.context();
+        this.background = context.background();
+        this.stores = stores;
+        this.summaryFactory = summaryFactory;
+        this.staging = Blocks.allocateBuffer(context.config().segments().ioBytes());
+    }
+
+    public long getLastSizeBytes() {
+        return lastSizeBytes;
+    }
+
+    /** Makes the next {@link #startCheckpointIfNeeded} start one regardless of the WAL's size. */
+    public void requestCheckpoint() {
+        requested = true;
+    }
+
+    public void startCheckpointIfNeeded() throws IOException {
+        if (attempt == null && (requested || services.walFiles().needsCheckpoint())) {
+            Attempt started = new Attempt(services.walWriter().getCursor(), new CheckpointWriter(context, staging));
+            attempt = started;
+            stores.forEach(store -> store.collectImages(started));
+        }
+    }
+
+    public void closeFile() throws IOException {
+        if (attempt != null) {
+            attempt.writer.close();
+        }
+    }
+
+    /** An attempt that finds the disk full deletes its file and runs to its end without writing. */
+    private final class Attempt implements ImageCollector.ImageSink {
+        private final WalCursor replayStart;
+        private final CheckpointWriter writer;
+        private int completedShardCount;
+        private boolean aborted;
+
+        Attempt(WalCursor replayStart, CheckpointWriter writer) {
+            this.replayStart = replayStart;
+            this.writer = writer;
+        }
+
+        @Override
+        public void acceptImages(List<LogImage> images, Runnable onWritten) {
+            background.submitPacedTask(() -> {
+                try {
+                    for (int index = 0; index < images.size() && !aborted; index++) {
+                        writer.writeImage(images.get(index));
+                    }
+                } catch (DiskFullException e) {
+                    abortAttempt();
+                }
+                onWritten.run();
+            });
+        }
+
+        @Override
+        public void completeShard() {
+            background.submitTask(0, () -> {
+                if (++completedShardCount == stores.size()) {
+                    syncNextSegment(services.segmentFiles().getUnsyncedFiles().iterator());
+                }
+            });
+        }
+
+        /** Queues one sync at a time, so that flushes continue between them. */
+        private void syncNextSegment(Iterator<Path> remaining) {
+            if (aborted || !remaining.hasNext()) {
+                background.submitPacedTask(this::finishAttempt);
+                return;
+            }
+            Path path = remaining.next();
+            background.submitPacedTask(() -> {
+                services.segmentFiles().syncFile(path);
+                syncNextSegment(remaining);
+            });
+        }
+
+        private void finishAttempt() throws IOException {
+            try {
+                if (!aborted) {
+                    services.segmentFiles().syncDirectory();
+                    writer.commitCheckpoint(summaryFactory.apply(replayStart));
+                    CodeProbes.recordHit("storage.checkpoint");
+                    lastSizeBytes = writer.getSizeBytes();
+                    requested = false;
+                    services.walFiles().releaseFilesBefore(replayStart);
+                }
+            } catch (DiskFullException e) {
+                abortAttempt();
+            }
+            writer.close();
+            attempt = null;
+            if (!aborted) {
+                background.submitTask(0, Checkpointer.this::startCheckpointIfNeeded);
+            }
+        }
+
+        private void abortAttempt() throws IOException {
+            CodeProbes.recordHit("storage.checkpoint_aborted");
+            aborted = true;
+            context.status().recordDiskFull();
+            writer.close();
+            CheckpointWriter.deleteTemporaryFile(context);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package io.runflat.storage.directory;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.EventLoop;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.IoLoops;
+import io.runflat.storage.checkpoint.CheckpointReader;
+import io.runflat.storage.checkpoint.CheckpointSummary;
+import io.runflat.storage.checkpoint.CheckpointWriter;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.log.DirectoryServices;
+import io.runflat.storage.log.LogImage;
+import io.runflat.storage.log.LogReplayer;
+import io.runflat.storage.log.LogState;
+import io.runflat.storage.log.ShardLogStore;
+import io.runflat.storage.memory.MemoryBudget;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.SegmentFiles;
+import io.runflat.storage.segment.SegmentReader;
+import io.runflat.storage.segment.SegmentWriter;
+import io.runflat.storage.wal.WalFile;
+import io.runflat.storage.wal.WalFilePool;
+import io.runflat.storage.wal.WalRecovery;
+import io.runflat.storage.wal.WalWriter;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a directory: loads the checkpoint and replays the WAL. It reads no segment. If anything that was synced is lost,
+ * the directory keeps what is readable and gets a new ID; docs/storage.md has the decision table. Runs on the background
+ * loop.
+ */
+public final class DirectoryRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);
+
+    private final DirectoryContext context;
+    private final FileSystem fileSystem;
+    private final List<EventLoop> shardLoops;
+    private final IoLoops ioLoops;
+    private final RandomGenerator random;
+    private final MemoryBudget budget;
+    private final SegmentFiles segmentFiles;
+    private final SegmentWriter segmentWriter;
+    private final LogReplayer replayer;
+    private long highestLogId;
+    private long metadataVersion;
+
+    public DirectoryRecovery(
+            DirectoryContext context,
+            List<EventLoop> shardLoops,
+            IoLoops ioLoops,
+            RandomGenerator random,
+            ByteBufAllocator allocator) {
+        this.context = context;
+        this.fileSystem = context.fileSystem();
+        this.shardLoops = shardLoops;
+        this.ioLoops = ioLoops;
+        this.random = random;
+        this.budget = new MemoryBudget(context.config().memory(), allocator, shardLoops.size());
+        this.segmentFiles = new SegmentFiles(context, random.nextLong());
+        this.segmentWriter = new SegmentWriter(context, segmentFiles);
+        this.replayer = new LogReplayer(
+                budget, segmentFiles, segmentWriter, context.clock().getMonotonicMs());
+    }
+
+    public DataDirectory recoverDirectory() throws IOException {
+        fileSystem.createDirectories(context.path());
+        FileHandle lock = fileSystem.openFile(context.path().resolve("lock"), FileSystem.OpenMode.BUFFERED);
+        try {
+            if (!lock.tryLock()) {
+                throw new IOException("Data directory " + context.path() + " is locked by another process");
+            }
+            prepareDirectories();
+            return recoverLockedDirectory(lock);
+        } catch (IOException | RuntimeException e) {
+            replayer.getMemories().forEach(ShardMemory::releaseAllChunks);
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** A killed process may have left renames that are visible but not durable. */
+    private void prepareDirectories() throws IOException {
+        Path walDirectory = context.path().resolve(WalFile.DIRECTORY_NAME);
+        fileSystem.createDirectories(walDirectory);
+        fileSystem.createDirectories(context.path().resolve(SegmentFiles.DIRECTORY_NAME));
+        fileSystem.syncDirectory(walDirectory);
+        fileSystem.syncDirectory(context.path());
+        if (Identity.exists(context)) {
+            return;
+        }
+        try {
+            for (Path parent = context.path().getParent(); parent != null; parent = parent.getParent()) {
+                fileSystem.syncDirectory(parent);
+            }
+        } catch (AccessDeniedException e) {
+            LOGGER.debug("Not syncing {}, which this process cannot have created", e.getFile());
+        }
+    }
+
+    private DataDirectory recoverLockedDirectory(FileHandle lock) throws IOException {
+        Identity storedIdentity = Identity.readIdentity(context);
+        CheckpointReader checkpoint = new CheckpointReader(context, replayer);
+        checkpoint.restoreLogs();
+        CheckpointSummary summary = checkpoint.getSummary();
+        Identity identity = storedIdentity != null ? storedIdentity : recreateIdentity(summary);
+
+        WalRecovery wal = new WalRecovery(context, identity.walSalt());
+        boolean walIntact = summary != null
+                && wal.replayEntries(summary.replayStart(), replayer::replayEntry)
+                && wal.getUnusableFiles().isEmpty()
+                && wal.getFileCount() >= summary.walFileCount();
+        highestLogId = Math.max(replayer.getHighestLogId(), summary == null ? 0 : summary.highestLogId());
+        metadataVersion = Math.max(wal.getMetadataVersion(), summary == null ? 0 : summary.metadataVersion());
+
+        if (storedIdentity == null || !checkpoint.isIntact() || !walIntact) {
+            if (storedIdentity != null || summary != null || wal.getFileCount() > 0) {
+                CodeProbes.recordHit("storage.synced_data_lost");
+                LOGGER.warn(
+                        "Data directory {} is damaged and gets a new ID; intact: identity {}, checkpoint {}, WAL {}",
+                        context.path(),
+                        storedIdentity != null,
+                        checkpoint.isIntact(),
+                        walIntact);
+            }
+            // The ID changes first, because the new checkpoint erases the evidence of the loss.
+            identity = new Identity(DirectoryId.generate(random), identity.formationId(), identity.walSalt());
+            identity.writeIdentity(context);
+            wal.discardFrames();
+            writeCheckpoint(identity, wal);
+        }
+        return assembleDirectory(lock, identity, wal);
+    }
+
+    private Identity recreateIdentity(@Nullable CheckpointSummary summary) {
+        return summary != null
+                ? new Identity(DirectoryId.NONE, summary.formationId(), summary.walSalt())
+                : new Identity(DirectoryId.NONE, DataDirectory.NO_FORMATION_ID, random.nextLong());
+    }
+
+    private void writeCheckpoint(Identity identity, WalRecovery wal) throws IOException {
+        for (Path path : segmentFiles.getUnsyncedFiles()) {
+            segmentFiles.syncFile(path);
+        }
+        segmentFiles.syncDirectory();
+        try (CheckpointWriter writer = new CheckpointWriter(
+                context, Blocks.allocateBuffer(context.config().segments().ioBytes()))) {
+            for (int shard = 0; shard < shardLoops.size(); shard++) {
+                for (LogState log : replayer.getLogsOfShard(shard)) {
+                    LogImage image = log.createImage(context.clock().getMonotonicMs());
+                    writer.writeImage(image);
+                    replayer.getMemories().get(shard).unpinRuns(image.unflushedRuns());
+                }
+            }
+            writer.commitCheckpoint(new CheckpointSummary(
+                    wal.getCursor(),
+                    wal.getFileCount(),
+                    highestLogId,
+                    metadataVersion,
+                    identity.formationId(),
+                    identity.walSalt()));
+        }
+    }
+
+    private DataDirectory assembleDirectory(FileHandle lock, Identity identity, WalRecovery wal) throws IOException {
+        List<Path> orphanFiles = new ArrayList<>(wal.getUnusableFiles());
+        orphanFiles.addAll(segmentFiles.findOrphanFiles(replayer.getLogs().stream()
+                .flatMap(log -> log.getSegments().stream())
+                .toList()));
+        WalFilePool walFiles = wal.createFilePool();
+        DirectoryServices services = new DirectoryServices(
+                context,
+                new WalWriter(
+                        context, ioLoops.walLoop(), walFiles, identity.walSalt(), wal.getCursor(), metadataVersion),
+                walFiles,
+                segmentFiles,
+                segmentWriter,
+                new SegmentReader(context, budget, ioLoops.readLoops()),
+                new AtomicLong(highestLogId));
+        List<ShardLogStore> stores = new ArrayList<>();
+        for (int shard = 0; shard < shardLoops.size(); shard++) {
+            stores.add(new ShardLogStore(
+                    services,
+                    shardLoops.get(shard),
+                    replayer.getMemories().get(shard),
+                    replayer.getLogsOfShard(shard)));
+        }
+        HealthMonitor monitor = new HealthMonitor(services, shardLoops.getFirst(), stores, budget);
+        return new RecoveredDirectory(services, stores, monitor, lock, identity, random, orphanFiles);
+    }
+}

@@ -1,0 +1,64 @@
+package io.runflat.storage.directory;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import io.runflat.storage.file.Checksums;
+import io.runflat.storage.io.DirectoryContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The content of the identity file. Its format version stands for the whole directory. */
+record Identity(DirectoryId directoryId, long formationId, long walSalt) {
+    private static final String FILE_NAME = "identity";
+    private static final int MAGIC = 0x52464944; // "RFID"
+    private static final int FORMAT_VERSION = 1;
+    private static final int MIN_SIZE = 3 * Integer.BYTES;
+
+    static boolean exists(DirectoryContext context) throws IOException {
+        return context.fileSystem().exists(context.path().resolve(FILE_NAME));
+    }
+
+    /** Returns null if the file is missing or damaged. In every format version, the checksum ends the file. */
+    static @Nullable Identity readIdentity(DirectoryContext context) throws IOException {
+        if (!exists(context)) {
+            return null;
+        }
+        Path path = context.path().resolve(FILE_NAME);
+        ByteBuffer input = ByteBuffer.allocate(FileSystem.BLOCK_SIZE);
+        try (FileHandle file = context.fileSystem().openFile(path, FileSystem.OpenMode.BUFFERED)) {
+            file.read(input, 0);
+        }
+        int checksumIndex = input.flip().limit() - Integer.BYTES;
+        if (input.limit() < MIN_SIZE
+                || input.getInt() != MAGIC
+                || input.getInt(checksumIndex) != Checksums.computeChecksum(0, input, 0, checksumIndex)) {
+            return null;
+        }
+        int version = input.getInt();
+        if (version != FORMAT_VERSION) {
+            throw new IOException(
+                    path + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
+        }
+        return new Identity(new DirectoryId(input.getLong()), input.getLong(), input.getLong());
+    }
+
+    /** Atomic and durable. */
+    void writeIdentity(DirectoryContext context) throws IOException {
+        ByteBuffer output =
+                ByteBuffer.allocate(FileSystem.BLOCK_SIZE).putInt(MAGIC).putInt(FORMAT_VERSION);
+        output.putLong(directoryId.value()).putLong(formationId).putLong(walSalt);
+        output.putInt(Checksums.computeChecksum(0, output, 0, output.position()));
+        FileSystem fileSystem = context.fileSystem();
+        Path temporaryPath = context.path().resolve(FILE_NAME + ".tmp");
+        fileSystem.deleteIfExists(temporaryPath);
+        try (FileHandle file = fileSystem.openFile(temporaryPath, FileSystem.OpenMode.BUFFERED)) {
+            file.write(output.flip(), 0);
+            file.sync();
+        }
+        fileSystem.renameFile(temporaryPath, context.path().resolve(FILE_NAME));
+        fileSystem.syncDirectory(context.path());
+    }
+}

@@ -1,0 +1,224 @@
+package io.runflat.storage.directory;
+
+import static io.runflat.common.Checks.checkState;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.file.FileHandle;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.LogStore;
+import io.runflat.storage.checkpoint.CheckpointSummary;
+import io.runflat.storage.checkpoint.Checkpointer;
+import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.io.IoTask;
+import io.runflat.storage.io.MonitoredLoop;
+import io.runflat.storage.log.DirectoryServices;
+import io.runflat.storage.log.ShardLogStore;
+import io.runflat.storage.wal.WalCursor;
+import io.runflat.storage.wal.WalFilePreparer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The lifecycle of an open directory. */
+final class RecoveredDirectory implements DataDirectory {
+    private final DirectoryServices services;
+    private final DirectoryContext context;
+    private final List<ShardLogStore> stores;
+    private final HealthMonitor monitor;
+    private final FileHandle lock;
+    private final RandomGenerator random;
+    private final List<Path> orphanFiles;
+    private final Checkpointer checkpointer;
+    private final WalFilePreparer walFilePreparer;
+    private volatile Identity identity;
+    private volatile boolean started;
+    private @Nullable CompletableFuture<Void> closed;
+
+    RecoveredDirectory(
+            DirectoryServices services,
+            List<ShardLogStore> stores,
+            HealthMonitor monitor,
+            FileHandle lock,
+            Identity identity,
+            RandomGenerator random,
+            List<Path> orphanFiles) {
+        this.services = services;
+        this.context = services.context();
+        this.stores = stores;
+        this.monitor = monitor;
+        this.lock = lock;
+        this.identity = identity;
+        this.random = random;
+        this.orphanFiles = orphanFiles;
+        this.checkpointer = new Checkpointer(services, stores, this::createSummary);
+        this.walFilePreparer = new WalFilePreparer(context, services.walFiles(), identity.walSalt());
+    }
+
+    @Override
+    public Path getPath() {
+        return context.path();
+    }
+
+    @Override
+    public DirectoryId getId() {
+        return identity.directoryId();
+    }
+
+    @Override
+    public long getFormationId() {
+        return identity.formationId();
+    }
+
+    @Override
+    public long getMetadataVersion() {
+        return services.walWriter().getDurableMetadataVersion();
+    }
+
+    @Override
+    public long getDurableSequence() {
+        return services.walWriter().getCursor().sequence() - 1;
+    }
+
+    @Override
+    public DirectoryHealth getHealth() {
+        return context.status().getHealth();
+    }
+
+    @Override
+    public void recordMetadataVersion(long version) {
+        services.walWriter().recordMetadataVersion(version);
+    }
+
+    @Override
+    public LogStore getLogStore(int shardIndex) {
+        return stores.get(shardIndex);
+    }
+
+    @Override
+    public CompletableFuture<Void> replaceId() {
+        checkState(!started, "replaceId is not allowed after start");
+        return runInBackground(() ->
+                replaceIdentity(new Identity(DirectoryId.generate(random), getFormationId(), identity.walSalt())));
+    }
+
+    @Override
+    public CompletableFuture<Void> start(long formationId) {
+        return runInBackground(() -> {
+            if (started) {
+                return;
+            }
+            if (formationId != getFormationId()) {
+                replaceIdentity(new Identity(getId(), formationId, identity.walSalt()));
+                checkpointer.requestCheckpoint();
+            }
+            started = true;
+            // Not earlier: a broker that is refused by the cluster deletes nothing.
+            services.segmentFiles().deleteFiles(orphanFiles);
+            services.walFiles().setFileTakenListener(() -> context.background().submitTask(0, this::maintainWal));
+            services.walWriter().startWriting();
+            stores.forEach(ShardLogStore::startMaintenance);
+            monitor.startMonitoring(this::runMaintenance);
+            checkFreeSpace();
+        });
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> close() {
+        if (closed == null) {
+            closed = syncWalUnlessFailed()
+                    .thenCompose(_ -> {
+                        context.status().markClosed();
+                        return services.walWriter().closeWriter();
+                    })
+                    .thenCompose(
+                            _ -> runForEach(services.segmentReader().getLoops(), loop -> runOnLoop(loop, () -> {})))
+                    .thenCompose(_ -> runOnLoop(context.background().getLoop(), this::closeFiles))
+                    .thenCompose(_ -> runForEach(stores, ShardLogStore::closeStore));
+        }
+        return closed;
+    }
+
+    /** The second commit confirms that the first was durable. */
+    private CompletableFuture<Void> syncWalUnlessFailed() {
+        if (!started) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return runForEach(stores, ShardLogStore::syncWal)
+                .thenCompose(_ -> stores.getFirst().syncWal())
+                .acceptEither(context.status().getFailure(), _ -> {})
+                .exceptionally(_ -> null);
+    }
+
+    private void closeFiles() throws IOException {
+        try (lock) {
+            checkpointer.closeFile();
+        }
+    }
+
+    private void runMaintenance() throws IOException {
+        checkFreeSpace();
+        maintainWal();
+    }
+
+    private void maintainWal() throws IOException {
+        walFilePreparer.prepareFileIfNeeded();
+        checkpointer.startCheckpointIfNeeded();
+    }
+
+    /** The reserve lets the data in memory reach segments and lets a checkpoint complete. */
+    private void checkFreeSpace() throws IOException {
+        long reserveBytes = context.config().segments().reservedDiskBytes();
+        long hysteresisBytes = context.status().isFull() ? reserveBytes / 4 : 0;
+        long requiredBytes =
+                reserveBytes + hysteresisBytes + monitor.getPinnedBytes() + checkpointer.getLastSizeBytes();
+        context.status().recordSpaceCheck(context.fileSystem().getUsableBytes(context.path()) < requiredBytes);
+    }
+
+    private CheckpointSummary createSummary(WalCursor replayStart) {
+        return new CheckpointSummary(
+                replayStart,
+                services.walFiles().getFileCount(),
+                services.highestLogId().get(),
+                services.walWriter().getRequestedMetadataVersion(),
+                getFormationId(),
+                identity.walSalt());
+    }
+
+    private void replaceIdentity(Identity replacement) throws IOException {
+        replacement.writeIdentity(context);
+        identity = replacement;
+    }
+
+    /** Waits for free space if necessary. */
+    private CompletableFuture<Void> runInBackground(IoTask task) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        context.background().submitPacedTask(() -> {
+            task.run();
+            done.complete(null);
+        });
+        return done.acceptEither(context.status().getFailure(), _ -> {});
+    }
+
+    /** Runs {@code task} even though the directory has stopped. */
+    private CompletableFuture<Void> runOnLoop(MonitoredLoop loop, IoTask task) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        loop.submitTask(0, () -> {
+            try {
+                task.run();
+            } catch (IOException e) {
+                context.status().failDirectory(e);
+            }
+            done.complete(null);
+        });
+        return done;
+    }
+
+    private static <T> CompletableFuture<Void> runForEach(List<T> items, Function<T, CompletableFuture<Void>> action) {
+        return CompletableFuture.allOf(items.stream().map(action).toArray(CompletableFuture<?>[]::new));
+    }
+}

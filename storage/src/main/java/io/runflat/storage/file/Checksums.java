@@ -1,0 +1,16 @@
+package io.runflat.storage.file;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+public final class Checksums {
+    private Checksums() {}
+
+    /** Returns the CRC-32C of {@code salt} followed by a range of {@code buffer}, whose position does not change. */
+    public static int computeChecksum(long salt, ByteBuffer buffer, int index, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, salt));
+        checksum.update(buffer.slice(index, length));
+        return (int) checksum.getValue();
+    }
+}

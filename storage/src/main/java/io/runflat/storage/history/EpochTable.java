@@ -1,0 +1,121 @@
+package io.runflat.storage.history;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.LogPosition;
+import io.runflat.storage.EpochHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The epoch markers of a log. Owned by one thread; {@link #createCopy} is cheap and may go to another. */
+public final class EpochTable implements EpochHistory {
+    private final EndOffsetSource log;
+
+    /** Each epoch with its start offset, ascending. Immutable: a change replaces the list. */
+    private List<LogPosition> markers = List.of();
+
+    private int endEpoch = LogPosition.NO_EPOCH;
+
+    /** Supplies the end of the last epoch. */
+    @FunctionalInterface
+    public interface EndOffsetSource {
+        long getEndOffset();
+    }
+
+    public EpochTable(EndOffsetSource log) {
+        this.log = log;
+    }
+
+    public EpochTable createCopy() {
+        long endOffset = log.getEndOffset();
+        EpochTable copy = new EpochTable(() -> endOffset);
+        copy.markers = markers;
+        copy.endEpoch = endEpoch;
+        return copy;
+    }
+
+    public int getEndEpoch() {
+        return endEpoch;
+    }
+
+    @Override
+    public @Nullable LogPosition findEpochEnd(int epoch) {
+        int count = countLeadingMarkers(marker -> marker.epoch() <= epoch);
+        if (count == 0) {
+            return null;
+        }
+        long endOffset = count == markers.size()
+                ? log.getEndOffset()
+                : markers.get(count).offset();
+        return new LogPosition(markers.get(count - 1).epoch(), endOffset);
+    }
+
+    @Override
+    public @Nullable LogPosition findNextMarker(int epoch) {
+        if (epoch >= endEpoch) {
+            return null;
+        }
+        int count = countLeadingMarkers(marker -> marker.epoch() <= epoch);
+        return count == markers.size() ? null : markers.get(count);
+    }
+
+    @Override
+    public int findEpochOfOffset(long offset) {
+        int count = countLeadingMarkers(marker -> marker.offset() <= offset);
+        return count == 0 ? LogPosition.NO_EPOCH : markers.get(count - 1).epoch();
+    }
+
+    public void appendMarker(int epoch, long offset) {
+        List<LogPosition> extended = new ArrayList<>(markers);
+        extended.add(new LogPosition(epoch, offset));
+        replaceMarkers(extended);
+    }
+
+    public void removeEpochsAbove(int epoch) {
+        replaceMarkers(markers.subList(0, countLeadingMarkers(marker -> marker.epoch() <= epoch)));
+    }
+
+    public void removeEpochsEndingBelow(long offset) {
+        int count = countLeadingMarkers(marker -> marker.offset() < offset);
+        if (count > 1) {
+            replaceMarkers(markers.subList(count - 1, markers.size()));
+        }
+    }
+
+    /** Writes the markers that start at or below {@code maxOffset}. */
+    public void encodeMarkers(ByteBuf output, long maxOffset) {
+        int count = countLeadingMarkers(marker -> marker.offset() <= maxOffset);
+        output.writeInt(count);
+        markers.subList(0, count)
+                .forEach(marker -> output.writeInt(marker.epoch()).writeLong(marker.offset()));
+    }
+
+    public void decodeMarkers(ByteBuf input) {
+        List<LogPosition> decoded = new ArrayList<>();
+        for (int count = input.readInt(); count > 0; count--) {
+            decoded.add(new LogPosition(input.readInt(), input.readLong()));
+        }
+        replaceMarkers(decoded);
+    }
+
+    private void replaceMarkers(List<LogPosition> replacement) {
+        markers = List.copyOf(replacement);
+        endEpoch = markers.isEmpty() ? LogPosition.NO_EPOCH : markers.getLast().epoch();
+    }
+
+    /** Binary search: {@code condition} holds for a prefix of the markers. */
+    private int countLeadingMarkers(Predicate<LogPosition> condition) {
+        int low = 0;
+        int high = markers.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (condition.test(markers.get(middle))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

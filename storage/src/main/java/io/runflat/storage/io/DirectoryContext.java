@@ -1,0 +1,31 @@
+package io.runflat.storage.io;
+
+import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
+import io.runflat.common.file.FileSystem;
+import io.runflat.storage.StorageConfig;
+import java.nio.file.Path;
+
+/** What all components of one data directory share. Thread-safe. */
+public record DirectoryContext(
+        Path path,
+        StorageConfig config,
+        FileSystem fileSystem,
+        Clock clock,
+        DirectoryStatus status,
+        IoScheduler scheduler,
+        BackgroundQueue background) {
+
+    public static DirectoryContext create(
+            Path path, StorageConfig config, FileSystem fileSystem, EventLoop backgroundLoop) {
+        Clock clock = backgroundLoop.getClock();
+        DirectoryStatus status = new DirectoryStatus(path);
+        IoScheduler scheduler = new IoScheduler(clock, config.wal().minCommitIntervalNanos());
+        BackgroundQueue background = new BackgroundQueue(
+                new MonitoredLoop(backgroundLoop),
+                scheduler,
+                status,
+                config.timing().tickMs());
+        return new DirectoryContext(path, config, fileSystem, clock, status, scheduler, background);
+    }
+}

@@ -1,0 +1,126 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.LogPosition;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.memory.TailChunk;
+import io.runflat.storage.wal.EntryHeader;
+import io.runflat.storage.wal.WalEntry;
+import io.runflat.storage.wal.WalSubmitter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the mutations of one log into WAL entries, and their completions into the durable position. Each method is called
+ * after the mutation. Owned by the shard's event loop.
+ */
+final class LogJournal {
+    private final LogState state;
+    private final WalSubmitter submitter;
+    private final ShardMemory memory;
+    private final Runnable onDurableAdvanced;
+    private @Nullable PendingEntry oldestEntry;
+    private @Nullable PendingEntry newestEntry;
+    private boolean newestIsExtensible;
+    private int durableEpoch;
+    private long durableOffset;
+
+    LogJournal(LogState state, WalSubmitter submitter, ShardMemory memory, Runnable onDurableAdvanced) {
+        this.state = state;
+        this.submitter = submitter;
+        this.memory = memory;
+        this.onDurableAdvanced = onDurableAdvanced;
+        this.durableEpoch = state.epochs.getEndEpoch();
+        this.durableOffset = state.tail.getEndOffset();
+    }
+
+    int getDurableEpoch() {
+        return durableEpoch;
+    }
+
+    long getDurableOffset() {
+        return durableOffset;
+    }
+
+    /** Logs the last batch of {@code chunk}. Consecutive batches share an entry until it is handed to the writer. */
+    void logBatch(TailChunk chunk, int length) {
+        PendingEntry entry = newestEntry;
+        if (entry != null && newestIsExtensible && entry.isOpen() && chunk.equals(entry.chunk)) {
+            entry.endOffset = state.tail.getEndOffset();
+            submitter.extendEntry(entry, length);
+            return;
+        }
+        memory.pinChunk(chunk);
+        int index = chunk.getChunk().getSizeBytes() - length;
+        submitEntry(new PendingEntry(
+                createHeader(EntryHeader.Type.BATCHES), chunk.getChunk().getView(), index, length, chunk));
+    }
+
+    void logMutation(EntryHeader.Type type, ByteBuf payload) {
+        submitEntry(new PendingEntry(createHeader(type), payload.nioBuffer(), 0, payload.readableBytes(), null));
+    }
+
+    /** A checkpoint has captured the current version, so later batches need a new one. */
+    void sealNewestEntry() {
+        newestIsExtensible = false;
+    }
+
+    /** Lowers the durable position, and the position that each entry in flight will report, to {@code limit}. */
+    void limitDurablePosition(LogPosition limit) {
+        if (limit.compareTo(new LogPosition(durableEpoch, durableOffset)) < 0) {
+            durableEpoch = limit.epoch();
+            durableOffset = limit.offset();
+        }
+        for (PendingEntry entry = oldestEntry; entry != null; entry = entry.next) {
+            if (limit.compareTo(new LogPosition(entry.endEpoch, entry.endOffset)) < 0) {
+                entry.endEpoch = limit.epoch();
+                entry.endOffset = limit.offset();
+            }
+        }
+    }
+
+    private EntryHeader createHeader(EntryHeader.Type type) {
+        // A reset moves the committed offset by itself; replay would apply the new value to the old data.
+        long committedOffset = type == EntryHeader.Type.RESET ? 0 : state.tail.getCommittedOffset();
+        return new EntryHeader(type, state.logId, ++state.version, committedOffset);
+    }
+
+    private void submitEntry(PendingEntry entry) {
+        if (newestEntry == null) {
+            oldestEntry = entry;
+        } else {
+            newestEntry.next = entry;
+        }
+        newestEntry = entry;
+        newestIsExtensible = true;
+        submitter.submitEntry(entry);
+    }
+
+    private final class PendingEntry extends WalEntry {
+        private final @Nullable TailChunk chunk;
+        private @Nullable PendingEntry next;
+        private int endEpoch = state.epochs.getEndEpoch();
+        private long endOffset = state.tail.getEndOffset();
+
+        PendingEntry(EntryHeader header, ByteBuffer payload, int index, int length, @Nullable TailChunk chunk) {
+            super(header, payload, index, length);
+            this.chunk = chunk;
+        }
+
+        @Override
+        protected void onDurable() {
+            oldestEntry = next;
+            if (next == null) {
+                newestEntry = null;
+            }
+            if (chunk != null) {
+                memory.unpinChunk(chunk);
+            }
+            if (endEpoch > durableEpoch || (endEpoch == durableEpoch && endOffset > durableOffset)) {
+                durableEpoch = endEpoch;
+                durableOffset = endOffset;
+                onDurableAdvanced.run();
+            }
+        }
+    }
+}

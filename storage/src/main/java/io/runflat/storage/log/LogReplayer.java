@@ -1,0 +1,148 @@
+package io.runflat.storage.log;
+
+import static io.runflat.common.Checks.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.PartitionId;
+import io.runflat.common.file.DiskFullException;
+import io.runflat.storage.memory.BatchRun;
+import io.runflat.storage.memory.MemoryBudget;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.segment.SegmentFiles;
+import io.runflat.storage.segment.SegmentWriter;
+import io.runflat.storage.wal.EntryHeader;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Rebuilds the logs from checkpoint images and WAL entries. A checkpoint captures each log at its own time, possibly ahead
+ * of the WAL, so versions and log IDs decide which entries apply. Runs on the background loop.
+ */
+public final class LogReplayer {
+    private final MemoryBudget budget;
+    private final List<ShardMemory> memories;
+    private final SegmentFiles segmentFiles;
+    private final SegmentWriter segmentWriter;
+    private final long nowMs;
+    private final Map<PartitionId, LogState> logsByPartition = new LinkedHashMap<>();
+    private final Long2ObjectHashMap<LogState> logsById = new Long2ObjectHashMap<>();
+    private long highestLogId;
+    private boolean diskFull;
+
+    public LogReplayer(MemoryBudget budget, SegmentFiles segmentFiles, SegmentWriter segmentWriter, long nowMs) {
+        this.budget = budget;
+        this.memories = Stream.generate(() -> new ShardMemory(budget))
+                .limit(budget.getShardCount())
+                .toList();
+        this.segmentFiles = segmentFiles;
+        this.segmentWriter = segmentWriter;
+        this.nowMs = nowMs;
+    }
+
+    public Collection<LogState> getLogs() {
+        return logsByPartition.values();
+    }
+
+    public List<LogState> getLogsOfShard(int shardIndex) {
+        return getLogs().stream()
+                .filter(log -> log.partitionId.getShardIndex(memories.size()) == shardIndex)
+                .toList();
+    }
+
+    public List<ShardMemory> getMemories() {
+        return memories;
+    }
+
+    public long getHighestLogId() {
+        return highestLogId;
+    }
+
+    public void restoreImage(ByteBuf state, List<ByteBuf> unflushedRuns) throws IOException {
+        LogState log = addLog(LogState.decodePartitionId(state), state.readLong());
+        log.restoreImage(state, unflushedRuns, nowMs);
+        log.removeSegmentsBelowStart();
+        flushIfOverBudget(log);
+    }
+
+    public void replayEntry(EntryHeader header, ByteBuf payload) throws IOException {
+        highestLogId = Math.max(highestLogId, header.logId());
+        if (header.type() == EntryHeader.Type.CREATE) {
+            PartitionId partitionId = LogState.decodePartitionId(payload);
+            LogState existing = logsByPartition.get(partitionId);
+            if (existing == null || existing.logId < header.logId()) {
+                addLog(partitionId, header.logId()).version = header.version();
+            }
+            return;
+        }
+        LogState log = logsById.get(header.logId());
+        if (log == null || header.version() <= log.version) {
+            return;
+        }
+        checkState(header.version() == log.version + 1, "WAL entry skips a version", header.version(), log.version);
+        log.version = header.version();
+        log.advanceCommittedOffset(header.committedOffset());
+        switch (header.type()) {
+            case BATCHES -> {
+                flushIfOverBudget(log);
+                log.appendBatches(payload, nowMs);
+            }
+            case MARKER -> log.appendMarker(payload.readInt());
+            case TRUNCATE -> log.truncateTo(LogState.decodePosition(payload));
+            case START_OFFSET -> {
+                log.advanceStartOffset(payload.readLong());
+                log.removeSegmentsBelowStart();
+            }
+            case RESET -> log.resetTo(LogState.decodePosition(payload), payload, nowMs);
+            case DELETE -> removeLog(log);
+            case CREATE, BARRIER -> throw new IllegalStateException("Unexpected WAL entry " + header);
+        }
+    }
+
+    private LogState addLog(PartitionId partitionId, long logId) {
+        LogState replaced = logsByPartition.get(partitionId);
+        if (replaced != null) {
+            removeLog(replaced);
+        }
+        LogState log = new LogState(partitionId, logId, getMemory(partitionId));
+        logsByPartition.put(partitionId, log);
+        logsById.put(logId, log);
+        highestLogId = Math.max(highestLogId, logId);
+        return log;
+    }
+
+    private void removeLog(LogState log) {
+        log.discardData(0);
+        logsByPartition.remove(log.partitionId);
+        logsById.remove(log.logId);
+    }
+
+    /** The WAL may be larger than the memory budget. On a full disk, the budget is exceeded instead. */
+    private void flushIfOverBudget(LogState log) throws IOException {
+        if (diskFull || log.tail.getFlushableBytes() == 0 || budget.hasCapacity(0)) {
+            return;
+        }
+        CodeProbes.recordHit("storage.flush_during_recovery");
+        List<BatchRun> runs = log.tail.pinUnflushedRuns(log.tail.getCommittedOffset(), Long.MAX_VALUE);
+        try {
+            Segment segment = log.segments.findAppendableSegment(WalBackedLog.DEFAULT_CONFIG, 0, 0);
+            if (segment == null) {
+                segment = segmentFiles.createSegment(log.partitionId, log.tail.getFlushedOffset());
+            }
+            log.completeFlush(segmentWriter.appendRuns(segment, runs));
+        } catch (DiskFullException e) {
+            diskFull = true;
+        }
+        getMemory(log.partitionId).unpinRuns(runs);
+    }
+
+    private ShardMemory getMemory(PartitionId partitionId) {
+        return memories.get(partitionId.getShardIndex(memories.size()));
+    }
+}

@@ -1,0 +1,214 @@
+package io.runflat.storage.log;
+
+import static io.runflat.common.Checks.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
+import io.runflat.common.TopicId;
+import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.history.EpochTable;
+import io.runflat.storage.history.ProducerTable;
+import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.memory.LogTail;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.memory.TailChunk;
+import io.runflat.storage.segment.Segment;
+import java.util.List;
+
+/**
+ * The content of one log and its mutations, without I/O. Live operations and WAL replay call the same methods. Owned by
+ * recovery, then by the shard's event loop.
+ *
+ * <p>The segments end at the tail's flushed offset. Each {@code nowMs} is monotonic time.
+ */
+public final class LogState {
+    final PartitionId partitionId;
+    final long logId;
+    final LogTail tail;
+    final EpochTable epochs;
+    final ProducerTable producers = new ProducerTable();
+    final SegmentList segments = new SegmentList();
+
+    /** The version of the last WAL entry. */
+    long version;
+
+    private long startOffset;
+
+    /** The highest known batch boundary at or below the start offset. */
+    private long firstBatchOffset;
+
+    LogState(PartitionId partitionId, long logId, ShardMemory memory) {
+        this.partitionId = partitionId;
+        this.logId = logId;
+        this.tail = new LogTail(memory, 0);
+        this.epochs = new EpochTable(tail::getEndOffset);
+    }
+
+    public List<Segment> getSegments() {
+        return segments.getSegments();
+    }
+
+    long getStartOffset() {
+        return startOffset;
+    }
+
+    long getFirstBatchOffset() {
+        return firstBatchOffset;
+    }
+
+    long getSizeBytes() {
+        return segments.getBatchBytes() + tail.getFlushableBytes() + tail.getUncommittedBytes();
+    }
+
+    void appendMarker(int epoch) {
+        checkState(
+                epoch > epochs.getEndEpoch(), "Marker epoch is not above the end epoch", epoch, epochs.getEndEpoch());
+        epochs.appendMarker(epoch, tail.getEndOffset());
+    }
+
+    TailChunk appendBatch(ByteBuf source, int index, int length, long nowMs) {
+        long baseOffset = RecordBatches.getBaseOffset(source, index);
+        checkState(
+                baseOffset == tail.getEndOffset(),
+                "Base offset is not the end offset",
+                baseOffset,
+                tail.getEndOffset());
+        producers.recordBatch(source, index, nowMs);
+        return tail.appendBatch(source, index, length);
+    }
+
+    void truncateTo(LogPosition position) {
+        long offset = position.offset();
+        checkState(
+                offset >= tail.getCommittedOffset(), "Truncation of committed data", offset, tail.getCommittedOffset());
+        checkState(offset <= tail.getEndOffset(), "Truncation beyond the end offset", offset, tail.getEndOffset());
+        tail.truncateTo(offset);
+        producers.truncateTo(offset);
+        epochs.removeEpochsAbove(position.epoch());
+    }
+
+    void advanceCommittedOffset(long offset) {
+        if (offset > tail.getCommittedOffset()) {
+            checkState(offset <= tail.getEndOffset(), "Commit beyond the end offset", offset, tail.getEndOffset());
+            tail.advanceCommittedOffset(offset);
+            producers.advanceCommittedOffset(offset);
+        }
+    }
+
+    void advanceStartOffset(long offset) {
+        checkState(
+                offset <= tail.getCommittedOffset(),
+                "Start beyond the committed offset",
+                offset,
+                tail.getCommittedOffset());
+        startOffset = Math.max(startOffset, offset);
+        Chunk chunk = tail.findChunk(startOffset);
+        Segment segment = segments.findSegment(startOffset);
+        if (chunk != null) {
+            firstBatchOffset = chunk.getOffsetAt(chunk.findPosition(startOffset));
+        } else {
+            firstBatchOffset = Math.max(firstBatchOffset, segment != null ? segment.baseOffset() : startOffset);
+        }
+        epochs.removeEpochsEndingBelow(firstBatchOffset);
+    }
+
+    /** Returns the removed segments. */
+    List<Segment> removeSegmentsBelowStart() {
+        return segments.removeBelow(startOffset);
+    }
+
+    void completeFlush(Segment segment) {
+        segments.putLast(segment);
+        tail.advanceFlushedOffset(segment.endOffset());
+    }
+
+    /** Frees the memory and returns all segments. */
+    List<Segment> discardData(long newEndOffset) {
+        tail.resetTo(newEndOffset);
+        return segments.removeBelow(Long.MAX_VALUE);
+    }
+
+    LogSnapshot createSnapshot(long nowMs) {
+        ByteBuf output = Unpooled.buffer();
+        encodeHistory(output, firstBatchOffset, nowMs);
+        LogPosition start = new LogPosition(epochs.findEpochOfOffset(firstBatchOffset), firstBatchOffset);
+        return new LogSnapshot(start, ByteBufUtil.getBytes(output));
+    }
+
+    /** Returns the removed segments. */
+    List<Segment> resetTo(LogPosition start, ByteBuf history, long nowMs) {
+        // Two zero counts are the encoding of an empty history.
+        decodeHistory(history.isReadable() ? history : Unpooled.copyInt(0, 0), nowMs);
+        if (epochs.getEndEpoch() < start.epoch()) {
+            epochs.appendMarker(start.epoch(), start.offset());
+        }
+        startOffset = start.offset();
+        firstBatchOffset = start.offset();
+        return discardData(start.offset());
+    }
+
+    public LogImage createImage(long nowMs) {
+        ByteBuf output = Unpooled.buffer();
+        encodePartitionId(partitionId, output).writeLong(logId).writeLong(version);
+        output.writeLong(startOffset).writeLong(firstBatchOffset);
+        output.writeLong(tail.getFlushedOffset()).writeLong(tail.getCommittedOffset());
+        encodeHistory(output, Long.MAX_VALUE, nowMs);
+        segments.encodeSegments(output);
+        return new LogImage(ByteBufUtil.getBytes(output), tail.pinUnflushedRuns(tail.getEndOffset(), Long.MAX_VALUE));
+    }
+
+    /** Fills a new log from an image. {@code input} is positioned after the partition ID and the log ID. */
+    void restoreImage(ByteBuf input, List<ByteBuf> unflushedRuns, long nowMs) {
+        version = input.readLong();
+        startOffset = input.readLong();
+        firstBatchOffset = input.readLong();
+        tail.resetTo(input.readLong());
+        long committedOffset = input.readLong();
+        decodeHistory(input, nowMs);
+        segments.decodeSegments(partitionId, input);
+        unflushedRuns.forEach(run -> appendBatches(run, nowMs));
+        advanceCommittedOffset(committedOffset);
+    }
+
+    void appendBatches(ByteBuf batches, long nowMs) {
+        while (batches.isReadable()) {
+            int size = RecordBatches.getSize(batches, batches.readerIndex());
+            appendBatch(batches, batches.readerIndex(), size, nowMs);
+            batches.skipBytes(size);
+        }
+    }
+
+    static ByteBuf encodePartitionId(PartitionId id, ByteBuf output) {
+        return output.writeLong(id.topicId().high())
+                .writeLong(id.topicId().low())
+                .writeInt(id.index());
+    }
+
+    static PartitionId decodePartitionId(ByteBuf input) {
+        return new PartitionId(new TopicId(input.readLong(), input.readLong()), input.readInt());
+    }
+
+    static ByteBuf encodePosition(LogPosition position) {
+        return Unpooled.buffer(Integer.BYTES + Long.BYTES)
+                .writeInt(position.epoch())
+                .writeLong(position.offset());
+    }
+
+    static LogPosition decodePosition(ByteBuf input) {
+        return new LogPosition(input.readInt(), input.readLong());
+    }
+
+    private void encodeHistory(ByteBuf output, long maxMarkerOffset, long nowMs) {
+        epochs.encodeMarkers(output, maxMarkerOffset);
+        producers.encodeCommittedRows(output, nowMs);
+    }
+
+    private void decodeHistory(ByteBuf input, long nowMs) {
+        epochs.decodeMarkers(input);
+        producers.decodeRows(input, nowMs);
+    }
+}

@@ -1,0 +1,203 @@
+package io.runflat.storage.log;
+
+import static io.runflat.common.Checks.checkState;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.storage.LogStore;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.StorageConfig;
+import io.runflat.storage.io.DirectoryStatus;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.wal.WalSubmitter;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The logs of one shard and their periodic maintenance. Owned by the shard's event loop, except where noted. */
+public final class ShardLogStore implements LogStore {
+    private static final long SLOW_WAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int EXPIRATION_CHECKS_PER_TIMEOUT = 100;
+
+    final DirectoryServices services;
+    final StorageConfig config;
+    final EventLoop loop;
+    final ShardMemory memory;
+    final WalSubmitter submitter;
+    final SegmentFlusher flusher;
+    final ColdCache coldCache;
+
+    private final DirectoryStatus status;
+    private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
+
+    /** Segments whose removal is not yet durable, in WAL order. */
+    private final Queue<List<Segment>> pendingDeletions = new ArrayDeque<>();
+
+    private long tickTimeMs;
+    private long lastRetentionMs;
+    private long lastExpirationMs;
+    private volatile long backlogBytes;
+
+    public ShardLogStore(DirectoryServices services, EventLoop loop, ShardMemory memory, List<LogState> recoveredLogs) {
+        this.services = services;
+        this.config = services.context().config();
+        this.status = services.context().status();
+        this.loop = loop;
+        this.memory = memory;
+        this.submitter = new WalSubmitter(loop, services.walWriter());
+        this.flusher = new SegmentFlusher(this, config);
+        this.coldCache = new ColdCache(
+                services,
+                loop,
+                config.memory().getColdCacheBytes() / memory.getBudget().getShardCount());
+        this.tickTimeMs = loop.getClock().getMonotonicMs();
+        this.lastRetentionMs = tickTimeMs;
+        this.lastExpirationMs = tickTimeMs;
+        this.backlogBytes = memory.getFlushableBytes();
+        recoveredLogs.forEach(state -> logs.put(state.partitionId, new WalBackedLog(this, state)));
+    }
+
+    @Override
+    public Collection<PartitionLog> getLogs() {
+        return List.copyOf(logs.values());
+    }
+
+    @Override
+    public @Nullable PartitionLog findLog(PartitionId partitionId) {
+        return logs.get(partitionId);
+    }
+
+    @Override
+    public PartitionLog createLog(PartitionId partitionId) {
+        checkState(!logs.containsKey(partitionId), "Log already exists", partitionId);
+        WalBackedLog log = new WalBackedLog(
+                this, new LogState(partitionId, services.highestLogId().incrementAndGet(), memory));
+        log.logCreation();
+        logs.put(partitionId, log);
+        return log;
+    }
+
+    @Override
+    public void deleteLog(PartitionLog log) {
+        if (log instanceof WalBackedLog owned && logs.remove(owned.getPartitionId(), owned) && !owned.isClosed()) {
+            owned.deleteData();
+        }
+    }
+
+    @Override
+    public boolean hasCapacity(int sizeBytes) {
+        return !status.isFull() && !status.isStopped() && memory.getBudget().hasCapacity(sizeBytes);
+    }
+
+    @Override
+    public boolean hasSpareBandwidth() {
+        return status.getHealth() == DirectoryHealth.HEALTHY
+                && memory.getBudget().getPinnedBytes() < config.memory().getPinnedLimitBytes() / 5 * 2
+                && services.walFiles().getLiveFraction() < 0.8
+                && submitter.getStallNanos(loop.getClock().getMonotonicNanos()) < SLOW_WAL_NANOS;
+    }
+
+    @Override
+    public long getUnsyncedBytes() {
+        return submitter.getUnsyncedBytes();
+    }
+
+    /** Thread-safe. */
+    public long getWalStallNanos(long nowNanos) {
+        return submitter.getStallNanos(nowNanos);
+    }
+
+    /** The data that waited for the WAL or for a flush at the last tick. Thread-safe. */
+    public long getBacklogBytes() {
+        return backlogBytes;
+    }
+
+    /** Thread-safe. */
+    public void startMaintenance() {
+        loop.execute(this::runTick);
+    }
+
+    /** Causes a commit. Completes when all of this shard's earlier operations are durable. Thread-safe. */
+    public CompletableFuture<Void> syncWal() {
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        loop.execute(() -> submitter.submitBarrier(() -> durable.complete(null)));
+        return durable;
+    }
+
+    /** Thread-safe. */
+    public void collectImages(ImageCollector.ImageSink sink) {
+        loop.execute(() -> new ImageCollector(this, sink).collectImages(logs.values()));
+    }
+
+    /** Frees all memory. Requires that no I/O thread uses it. Thread-safe. */
+    public CompletableFuture<Void> closeStore() {
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        loop.execute(() -> {
+            logs.values().forEach(WalBackedLog::closeLog);
+            memory.releaseAllChunks();
+            closed.complete(null);
+        });
+        return closed;
+    }
+
+    /** The monotonic time of the last tick, which saves a clock call per batch. */
+    long getTickTimeMs() {
+        return tickTimeMs;
+    }
+
+    /** Deletes the files once the entry that removed them from their log is durable, since recovery expects them. */
+    void deleteSegmentsWhenDurable(List<Segment> segments) {
+        if (!segments.isEmpty()) {
+            pendingDeletions.add(segments);
+            submitter.submitBarrier(() -> services.segmentFiles().deleteSegments(pendingDeletions.remove()));
+        }
+    }
+
+    private void runTick() {
+        if (status.isStopped()) {
+            return;
+        }
+        loop.scheduleMs(config.timing().tickMs(), this::runTick);
+        tickTimeMs = loop.getClock().getMonotonicMs();
+        backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
+        memory.evictExcess();
+        coldCache.expireWindows(tickTimeMs);
+        flusher.relieveMemory(logs.values());
+        if (tickTimeMs - lastRetentionMs >= config.timing().retentionCheckMs()) {
+            lastRetentionMs = tickTimeMs;
+            applyRetention();
+        }
+        long expirationMs = config.timing().producerExpirationMs();
+        if (tickTimeMs - lastExpirationMs >= expirationMs / EXPIRATION_CHECKS_PER_TIMEOUT) {
+            lastExpirationMs = tickTimeMs;
+            for (WalBackedLog log : logs.values()) {
+                log.state.producers.expireProducers(tickTimeMs - expirationMs, log.getCommittedOffset());
+            }
+        }
+    }
+
+    private void applyRetention() {
+        long wallClockMs = loop.getClock().getWallClockMs();
+        for (WalBackedLog log : logs.values()) {
+            log.applyRetention(wallClockMs);
+            flusher.flushIfOld(log, tickTimeMs, wallClockMs);
+        }
+        long walStallMs = TimeUnit.NANOSECONDS.toMillis(
+                submitter.getStallNanos(loop.getClock().getMonotonicNanos()));
+        if (status.isFull() && walStallMs >= config.timing().stallTimeoutMs() && !pendingDeletions.isEmpty()) {
+            // The WAL waits for a checkpoint, which waits for space. A crash now leaves these segments missing,
+            // but they hold only data that is then deleted again.
+            CodeProbes.recordHit("storage.deletion_before_durable");
+            pendingDeletions.forEach(services.segmentFiles()::deleteSegments);
+        }
+    }
+}

@@ -1,0 +1,293 @@
+package io.runflat.storage.log;
+
+import static io.runflat.common.Checks.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.BatchSink;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
+import io.runflat.storage.BatchLookup;
+import io.runflat.storage.EpochHistory;
+import io.runflat.storage.LogConfig;
+import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ProducerHistory;
+import io.runflat.storage.ReadStatus;
+import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.wal.EntryHeader;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies each operation to the log's state and submits it to the WAL. Once closed, it ignores mutations. */
+final class WalBackedLog implements PartitionLog {
+    static final LogConfig DEFAULT_CONFIG =
+            new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 1L << 30, Long.MAX_VALUE);
+
+    final LogState state;
+    final SegmentFlusher.FlushProgress flushProgress = new SegmentFlusher.FlushProgress();
+    private final ShardLogStore store;
+    private final LogJournal journal;
+    private final ColdLogReader coldReader;
+    private @Nullable Listener listener;
+    private LogConfig config = DEFAULT_CONFIG;
+    private boolean closed;
+
+    /** Changes when all data is discarded, which voids the I/O in flight. */
+    private int generation;
+
+    WalBackedLog(ShardLogStore store, LogState state) {
+        this.store = store;
+        this.state = state;
+        this.journal =
+                new LogJournal(state, store.submitter, store.memory, () -> notifyListener(Listener::onDurableAdvanced));
+        this.coldReader = new ColdLogReader(this, store.coldCache);
+    }
+
+    @Override
+    public PartitionId getPartitionId() {
+        return state.partitionId;
+    }
+
+    @Override
+    public void setListener(Listener newListener) {
+        listener = newListener;
+    }
+
+    @Override
+    public void setConfig(LogConfig newConfig) {
+        config = newConfig;
+    }
+
+    @Override
+    public long getStartOffset() {
+        return state.getStartOffset();
+    }
+
+    @Override
+    public long getCommittedOffset() {
+        return state.tail.getCommittedOffset();
+    }
+
+    @Override
+    public long getEndOffset() {
+        return state.tail.getEndOffset();
+    }
+
+    @Override
+    public int getEndEpoch() {
+        return state.epochs.getEndEpoch();
+    }
+
+    @Override
+    public long getDurableOffset() {
+        return journal.getDurableOffset();
+    }
+
+    @Override
+    public int getDurableEpoch() {
+        return journal.getDurableEpoch();
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return state.getSizeBytes();
+    }
+
+    @Override
+    public EpochHistory getEpochHistory() {
+        return state.epochs;
+    }
+
+    @Override
+    public ProducerHistory getProducerHistory() {
+        return state.producers;
+    }
+
+    @Override
+    public boolean exceedsUncommittedLimit(int sizeBytes) {
+        long uncommittedBytes = state.tail.getUncommittedBytes();
+        return uncommittedBytes > 0
+                && uncommittedBytes + sizeBytes > store.config.memory().getUncommittedLimitBytesPerLog();
+    }
+
+    @Override
+    public void appendMarker(int epoch) {
+        if (!closed) {
+            state.appendMarker(epoch);
+            journal.logMutation(EntryHeader.Type.MARKER, Unpooled.copyInt(epoch));
+        }
+    }
+
+    @Override
+    public void appendBatch(ByteBuf source, int index, int length) {
+        int epoch = RecordBatches.getLeaderEpoch(source, index);
+        checkState(epoch == getEndEpoch(), "Batch epoch is not the end epoch", epoch, getEndEpoch());
+        if (!closed) {
+            journal.logBatch(state.appendBatch(source, index, length, store.getTickTimeMs()), length);
+        }
+    }
+
+    @Override
+    public void truncateTo(LogPosition position) {
+        if (!closed && !position.equals(getEndPosition())) {
+            state.truncateTo(position);
+            journal.limitDurablePosition(position);
+            journal.logMutation(EntryHeader.Type.TRUNCATE, LogState.encodePosition(position));
+        }
+    }
+
+    @Override
+    public void advanceCommittedOffset(long offset) {
+        if (!closed) {
+            state.advanceCommittedOffset(offset);
+            store.flusher.flushIfRunIsComplete(this);
+        }
+    }
+
+    @Override
+    public void advanceStartOffset(long offset, Runnable onDurable) {
+        raiseStartOffset(offset);
+        store.submitter.submitBarrier(onDurable);
+    }
+
+    @Override
+    public LogSnapshot createSnapshot() {
+        return state.createSnapshot(store.getTickTimeMs());
+    }
+
+    @Override
+    public void resetTo(LogSnapshot snapshot) {
+        if (closed) {
+            return;
+        }
+        List<Segment> removed =
+                state.resetTo(snapshot.start(), Unpooled.wrappedBuffer(snapshot.state()), store.getTickTimeMs());
+        startNextGeneration();
+        journal.limitDurablePosition(LogPosition.EMPTY);
+        journal.logMutation(
+                EntryHeader.Type.RESET,
+                LogState.encodePosition(snapshot.start()).writeBytes(snapshot.state()));
+        store.deleteSegmentsWhenDurable(removed);
+    }
+
+    @Override
+    public ReadStatus read(long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
+        if (closed || offset < state.getFirstBatchOffset()) {
+            return ReadStatus.FAILED;
+        }
+        checkState(endOffset <= getEndOffset(), "Read beyond the end offset", endOffset, getEndOffset());
+        long nextOffset = offset;
+        int readBytes = 0;
+        while (nextOffset < endOffset) {
+            Chunk tailChunk = state.tail.findChunk(nextOffset);
+            Chunk chunk = tailChunk != null ? tailChunk : coldReader.findChunk(nextOffset);
+            if (chunk == null) {
+                return readBytes > 0 ? ReadStatus.OK : coldReader.startRead(nextOffset);
+            }
+            int start = chunk.findPosition(nextOffset);
+            int end = chunk.findRunEnd(start, endOffset, maxBytes - readBytes, allowOversizedBatch && readBytes == 0);
+            if (end == start) {
+                break;
+            }
+            sink.acceptBatches(chunk.getBuffer(), start, end - start);
+            readBytes += end - start;
+            nextOffset = chunk.getOffsetAt(end);
+            if (tailChunk == null) {
+                coldReader.recordRead(chunk, end);
+            }
+            if (end < chunk.getSizeBytes()) {
+                break;
+            }
+        }
+        return ReadStatus.OK;
+    }
+
+    @Override
+    public void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback) {
+        store.loop.execute(() -> new TimestampSearch(this, coldReader, callback).findBatch(timestampMs, fromOffset));
+    }
+
+    @Override
+    public void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback) {
+        store.loop.execute(() -> new TimestampSearch(this, coldReader, callback).findBatchWithMaxTimestamp());
+    }
+
+    @Override
+    public void repairRange(ByteBuf batches) {
+        if (!closed && RecordBatches.isValid(batches, batches.readerIndex(), batches.writerIndex())) {
+            coldReader.repairRange(batches);
+        }
+    }
+
+    LogConfig getConfig() {
+        return config;
+    }
+
+    int getGeneration() {
+        return generation;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void notifyListener(Consumer<Listener> notification) {
+        if (listener != null && !closed) {
+            notification.accept(listener);
+        }
+    }
+
+    void logCreation() {
+        journal.logMutation(EntryHeader.Type.CREATE, LogState.encodePartitionId(state.partitionId, Unpooled.buffer()));
+    }
+
+    void deleteData() {
+        journal.logMutation(EntryHeader.Type.DELETE, Unpooled.EMPTY_BUFFER);
+        store.deleteSegmentsWhenDurable(state.discardData(getEndOffset()));
+        closeLog();
+    }
+
+    void closeLog() {
+        closed = true;
+        startNextGeneration();
+    }
+
+    LogImage createImage() {
+        journal.sealNewestEntry();
+        return state.createImage(store.getTickTimeMs());
+    }
+
+    void applyRetention(long wallClockMs) {
+        raiseStartOffset(state.segments.findExpiredEnd(config, getSizeBytes(), wallClockMs));
+    }
+
+    /** A running flush may extend the last segment, so its completion calls this again. */
+    void deleteSegmentsBelowStart() {
+        List<Segment> segments = state.getSegments();
+        if (!segments.isEmpty()) {
+            long limit = flushProgress.isRunning() ? segments.getLast().baseOffset() : Long.MAX_VALUE;
+            store.deleteSegmentsWhenDurable(state.segments.removeBelow(Math.min(limit, getStartOffset())));
+        }
+    }
+
+    void deleteSegmentWhenDurable(Segment segment) {
+        store.deleteSegmentsWhenDurable(List.of(segment));
+    }
+
+    private void raiseStartOffset(long offset) {
+        if (!closed && offset > getStartOffset()) {
+            state.advanceStartOffset(offset);
+            journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(offset));
+            deleteSegmentsBelowStart();
+        }
+    }
+
+    private void startNextGeneration() {
+        generation++;
+        coldReader.clearWindows();
+    }
+}

@@ -1,0 +1,208 @@
+package io.runflat.storage.memory;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.storage.StorageConfig;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest batches of one log, as consecutive chunks. Owned by the shard's event loop.
+ *
+ * <p>Invariant: {@code firstOffset <= flushedOffset <= committedOffset <= endOffset}. The tail holds one pin on each chunk
+ * that ends above the flushed offset.
+ */
+public final class LogTail {
+    private final ShardMemory memory;
+
+    /** Elements below {@code firstIndex} were evicted. */
+    private final List<TailChunk> chunks = new ArrayList<>();
+
+    private int firstIndex;
+    private @Nullable TailChunk writableChunk;
+    private long flushedOffset;
+    private long committedOffset;
+    private long endOffset;
+    private long flushedPosition;
+    private long committedPosition;
+    private long endPosition;
+
+    public LogTail(ShardMemory memory, long offset) {
+        this.memory = memory;
+        resetTo(offset);
+    }
+
+    public long getFirstOffset() {
+        return firstIndex == chunks.size()
+                ? endOffset
+                : chunks.get(firstIndex).chunk.getBaseOffset();
+    }
+
+    public long getFlushedOffset() {
+        return flushedOffset;
+    }
+
+    public long getCommittedOffset() {
+        return committedOffset;
+    }
+
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    public long getFlushableBytes() {
+        return committedPosition - flushedPosition;
+    }
+
+    public long getUncommittedBytes() {
+        return endPosition - committedPosition;
+    }
+
+    /** Returns the chunk that now ends with the batch. */
+    public TailChunk appendBatch(ByteBuf source, int index, int length) {
+        TailChunk target = writableChunk;
+        if (target == null || !target.chunk.hasSpace(length)) {
+            target = memory.allocateChunk(this, chooseChunkBytes(length), endOffset, endPosition);
+            chunks.add(target);
+            writableChunk = target;
+        }
+        target.chunk.appendBatch(source, index, length);
+        endOffset = target.chunk.getEndOffset();
+        endPosition += length;
+        return target;
+    }
+
+    /** Chunks grow with the unflushed data, so their unused space stays a fraction of it at any append rate. */
+    private int chooseChunkBytes(int batchBytes) {
+        StorageConfig.Memory config = memory.getBudget().getConfig();
+        long proportionalBytes = Long.highestOneBit((endPosition - flushedPosition) / 2);
+        int chunkBytes = Math.clamp(proportionalBytes, config.minChunkBytes(), config.maxChunkBytes());
+        return batchBytes > chunkBytes / 4 ? batchBytes : chunkBytes;
+    }
+
+    /** Returns the chunk that contains {@code offset}, or null if the tail does not. */
+    public @Nullable Chunk findChunk(long offset) {
+        return offset < getFirstOffset() || offset >= endOffset ? null : chunks.get(findChunkIndex(offset)).chunk;
+    }
+
+    public void advanceCommittedOffset(long offset) {
+        long position = findLogicalPosition(offset);
+        memory.addFlushableBytes(position - committedPosition);
+        committedPosition = position;
+        committedOffset = offset;
+    }
+
+    public void advanceFlushedOffset(long offset) {
+        long position = findLogicalPosition(offset);
+        for (int index = findChunkIndex(flushedOffset); index < chunks.size(); index++) {
+            if (chunks.get(index).chunk.getEndOffset() > offset) {
+                break;
+            }
+            memory.unpinChunk(chunks.get(index));
+        }
+        if (offset == endOffset) {
+            writableChunk = null;
+        }
+        memory.addFlushableBytes(flushedPosition - position);
+        flushedPosition = position;
+        flushedOffset = offset;
+    }
+
+    public void truncateTo(long offset) {
+        if (offset == endOffset) {
+            return;
+        }
+        endPosition = findLogicalPosition(offset);
+        endOffset = offset;
+        // WAL entries in flight still refer to the truncated bytes, so appends continue in a new chunk.
+        writableChunk = null;
+        while (chunks.size() > firstIndex && chunks.getLast().chunk.getBaseOffset() >= offset) {
+            discardChunk(chunks.removeLast());
+        }
+        if (chunks.size() > firstIndex && chunks.getLast().chunk.getEndOffset() > offset) {
+            chunks.getLast().chunk.truncateTo(offset);
+            if (offset == flushedOffset) {
+                memory.unpinChunk(chunks.getLast());
+            }
+        }
+    }
+
+    /** Discards all chunks. */
+    public void resetTo(long offset) {
+        chunks.subList(firstIndex, chunks.size()).forEach(this::discardChunk);
+        chunks.clear();
+        firstIndex = 0;
+        writableChunk = null;
+        memory.addFlushableBytes(-getFlushableBytes());
+        flushedOffset = offset;
+        committedOffset = offset;
+        endOffset = offset;
+        flushedPosition = 0;
+        committedPosition = 0;
+        endPosition = 0;
+    }
+
+    /** Pins the batches from the flushed offset to {@code limitOffset}: at most {@code maxBytes}, but at least one. */
+    public List<BatchRun> pinUnflushedRuns(long limitOffset, long maxBytes) {
+        List<BatchRun> runs = new ArrayList<>();
+        long offset = flushedOffset;
+        long remainingBytes = maxBytes;
+        while (offset < limitOffset) {
+            TailChunk owner = chunks.get(findChunkIndex(offset));
+            int start = owner.chunk.findPosition(offset);
+            int limitBytes = Math.clamp(remainingBytes, 0, Integer.MAX_VALUE);
+            int end = owner.chunk.findRunEnd(start, limitOffset, limitBytes, runs.isEmpty());
+            if (end == start) {
+                break;
+            }
+            offset = owner.chunk.getOffsetAt(end);
+            remainingBytes -= end - start;
+            memory.pinChunk(owner);
+            runs.add(new BatchRun(owner, start, end - start, offset));
+        }
+        return runs;
+    }
+
+    /** Evicts {@code last} and all chunks before it, which are flushed. */
+    void evictThrough(TailChunk last) {
+        while (last.inTail) {
+            memory.discardChunk(chunks.get(firstIndex++));
+        }
+        if (firstIndex > chunks.size() / 8) {
+            chunks.subList(0, firstIndex).clear();
+            firstIndex = 0;
+        }
+    }
+
+    private void discardChunk(TailChunk chunk) {
+        memory.discardChunk(chunk);
+        if (chunk.chunk.getEndOffset() > flushedOffset) {
+            memory.unpinChunk(chunk);
+        }
+    }
+
+    private long findLogicalPosition(long offset) {
+        if (offset == endOffset) {
+            return endPosition;
+        }
+        TailChunk owner = chunks.get(findChunkIndex(offset));
+        return owner.logicalPosition + owner.chunk.findPosition(offset);
+    }
+
+    private int findChunkIndex(long offset) {
+        int low = firstIndex;
+        int high = chunks.size() - 1;
+        if (chunks.get(high).chunk.getBaseOffset() <= offset) {
+            return high;
+        }
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (chunks.get(middle).chunk.getBaseOffset() <= offset) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,51 @@
+package io.runflat.storage.memory;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.runflat.storage.StorageConfig;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One directory's memory. Any shard may pin all of it; the shards divide the rest equally as cache. Thread-safe. */
+public final class MemoryBudget {
+    private final StorageConfig.Memory config;
+    private final ByteBufAllocator allocator;
+    private final int shardCount;
+    private final AtomicLong pinnedBytes = new AtomicLong();
+
+    public MemoryBudget(StorageConfig.Memory config, ByteBufAllocator allocator, int shardCount) {
+        this.config = config;
+        this.allocator = allocator;
+        this.shardCount = shardCount;
+    }
+
+    public StorageConfig.Memory getConfig() {
+        return config;
+    }
+
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    public long getPinnedBytes() {
+        return pinnedBytes.get();
+    }
+
+    /** A batch above half of the limit needs only that half to be free, so no batch is refused forever. */
+    public boolean hasCapacity(int sizeBytes) {
+        long limitBytes = config.getPinnedLimitBytes();
+        return pinnedBytes.get() + Math.min(sizeBytes, limitBytes / 2) <= limitBytes;
+    }
+
+    public Chunk allocateChunk(int capacityBytes, long baseOffset) {
+        return new Chunk(allocator.buffer(capacityBytes, capacityBytes), baseOffset);
+    }
+
+    void addPinnedBytes(long byteCount) {
+        pinnedBytes.addAndGet(byteCount);
+    }
+
+    /** Leaves headroom, because a shard without appends evicts only on its next tick. */
+    long getTailCacheBytesPerShard() {
+        long tailBytes = config.budgetBytes() - config.getColdCacheBytes() - config.budgetBytes() / 32;
+        return (tailBytes - pinnedBytes.get()) / shardCount;
+    }
+}

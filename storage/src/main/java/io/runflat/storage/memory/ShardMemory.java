@@ -1,0 +1,86 @@
+package io.runflat.storage.memory;
+
+import io.runflat.common.CodeProbes;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/** The tail chunks of one shard. Cached chunks are evicted oldest first. Owned by the shard's event loop. */
+public final class ShardMemory {
+    private final MemoryBudget budget;
+    private final SequencedSet<TailChunk> pinnedChunks = new LinkedHashSet<>();
+    private final SequencedSet<TailChunk> cachedChunks = new LinkedHashSet<>();
+    private long cachedBytes;
+    private long flushableBytes;
+
+    public ShardMemory(MemoryBudget budget) {
+        this.budget = budget;
+    }
+
+    public MemoryBudget getBudget() {
+        return budget;
+    }
+
+    /** The size of the committed batches that are not in segments. */
+    public long getFlushableBytes() {
+        return flushableBytes;
+    }
+
+    public void pinChunk(TailChunk chunk) {
+        chunk.pinCount++;
+    }
+
+    public void unpinChunk(TailChunk chunk) {
+        if (--chunk.pinCount > 0 || !pinnedChunks.remove(chunk)) {
+            return;
+        }
+        budget.addPinnedBytes(-chunk.chunk.getCapacityBytes());
+        if (chunk.inTail) {
+            cachedChunks.add(chunk);
+            cachedBytes += chunk.chunk.getCapacityBytes();
+        } else {
+            chunk.chunk.releaseBuffer();
+        }
+    }
+
+    public void unpinRuns(List<BatchRun> runs) {
+        runs.forEach(run -> unpinChunk(run.owner()));
+    }
+
+    public void evictExcess() {
+        while (!cachedChunks.isEmpty() && cachedBytes > budget.getTailCacheBytesPerShard()) {
+            CodeProbes.recordHit("storage.tail_eviction");
+            TailChunk oldest = cachedChunks.getFirst();
+            oldest.tail.evictThrough(oldest);
+        }
+    }
+
+    /** Requires that no I/O thread uses the chunks. Later calls to {@link #unpinChunk} have no effect. */
+    public void releaseAllChunks() {
+        pinnedChunks.forEach(chunk -> chunk.chunk.releaseBuffer());
+        cachedChunks.forEach(chunk -> chunk.chunk.releaseBuffer());
+        pinnedChunks.clear();
+        cachedChunks.clear();
+    }
+
+    TailChunk allocateChunk(LogTail tail, int capacityBytes, long baseOffset, long logicalPosition) {
+        budget.addPinnedBytes(capacityBytes);
+        evictExcess();
+        TailChunk chunk = new TailChunk(budget.allocateChunk(capacityBytes, baseOffset), tail, logicalPosition);
+        pinnedChunks.add(chunk);
+        return chunk;
+    }
+
+    /** Releases a chunk that left its tail, now or when its last pin ends. */
+    void discardChunk(TailChunk chunk) {
+        chunk.inTail = false;
+        if (cachedChunks.remove(chunk)) {
+            cachedBytes -= chunk.chunk.getCapacityBytes();
+            chunk.chunk.releaseBuffer();
+        }
+    }
+
+    void addFlushableBytes(long byteCount) {
+        flushableBytes += byteCount;
+    }
+}

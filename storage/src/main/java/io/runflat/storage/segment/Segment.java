@@ -1,0 +1,92 @@
+package io.runflat.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.PartitionId;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+
+/**
+ * An immutable description of a prefix of a segment file. The file holds a header and then runs of batches; each run is
+ * padded to a block boundary, so that no append rewrites a block.
+ *
+ * @param id never reused, and the salt of the index checksums
+ * @param endPosition the file position after the last batch
+ * @param batchBytes the size without header and padding
+ * @param createdMs the wall-clock time of the first write
+ * @param modifiedMs the wall-clock time of the last write
+ */
+public record Segment(
+        PartitionId partitionId,
+        long id,
+        long baseOffset,
+        long endOffset,
+        long endPosition,
+        long batchBytes,
+        long maxTimestampMs,
+        int maxBatchBytes,
+        int indexIntervalBytes,
+        long createdMs,
+        long modifiedMs) {
+    static final int HEADER_SIZE = 16;
+
+    /** No batch starts with this byte, because its base offset is not negative. */
+    static final byte PADDING = (byte) 0xFF;
+
+    static final String DATA_SUFFIX = ".log";
+    static final String INDEX_SUFFIX = ".index";
+
+    private static final int DATA_MAGIC = 0x52465347; // "RFSG"
+    private static final int INDEX_MAGIC = 0x52464958; // "RFIX"
+    private static final int FORMAT_VERSION = 1;
+
+    public static Segment decodeSegment(PartitionId partitionId, ByteBuf input) {
+        return new Segment(
+                partitionId,
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readInt(),
+                input.readInt(),
+                input.readLong(),
+                input.readLong());
+    }
+
+    public void encodeSegment(ByteBuf output) {
+        output.writeLong(id)
+                .writeLong(baseOffset)
+                .writeLong(endOffset)
+                .writeLong(endPosition)
+                .writeLong(batchBytes);
+        output.writeLong(maxTimestampMs).writeInt(maxBatchBytes).writeInt(indexIntervalBytes);
+        output.writeLong(createdMs).writeLong(modifiedMs);
+    }
+
+    /** The time from which retention counts: the highest timestamp, or the last write if no batch has one. */
+    public long getRetentionTimeMs() {
+        return maxTimestampMs >= 0 ? maxTimestampMs : modifiedMs;
+    }
+
+    /** The file name without suffix. */
+    String getBaseName() {
+        return partitionId + "_" + baseOffset + "_" + HexFormat.of().toHexDigits(id);
+    }
+
+    ByteBuffer createDataHeader() {
+        return createHeader(DATA_MAGIC);
+    }
+
+    ByteBuffer createIndexHeader() {
+        return createHeader(INDEX_MAGIC);
+    }
+
+    private ByteBuffer createHeader(int magic) {
+        return ByteBuffer.allocate(HEADER_SIZE)
+                .putInt(magic)
+                .putInt(FORMAT_VERSION)
+                .putLong(id)
+                .flip();
+    }
+}

@@ -1,0 +1,78 @@
+package io.runflat.storage.segment;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import io.runflat.storage.file.Blocks;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+
+/**
+ * The offset and time index of one segment, loaded for one lookup. The file is never synced: each entry has a checksum,
+ * and a missing entry only lengthens the scan that follows.
+ */
+final class SegmentIndex {
+    private final Segment segment;
+    private final ByteBuffer slots;
+    private final int slotCount;
+
+    private SegmentIndex(Segment segment, ByteBuffer slots, int slotCount) {
+        this.segment = segment;
+        this.slots = slots;
+        this.slotCount = slotCount;
+    }
+
+    static SegmentIndex loadIndex(FileSystem fileSystem, Path path, Segment segment, ReadBuffer readBuffer)
+            throws IOException {
+        // Later slots describe batches that a crash has made obsolete, or that the caller does not know yet.
+        int sizeBytes = Math.toIntExact((segment.endPosition() / segment.indexIntervalBytes() + 1) * IndexEntry.SIZE);
+        ByteBuffer buffer = readBuffer.prepareBuffer((int) Blocks.alignUp(sizeBytes));
+        int readBytes = 0;
+        if (sizeBytes > IndexEntry.SIZE) {
+            try (FileHandle file = fileSystem.openFile(path, FileSystem.OpenMode.DIRECT_READ)) {
+                readBytes = Math.min(sizeBytes, file.read(buffer, 0));
+            } catch (NoSuchFileException e) {
+                CodeProbes.recordHit("storage.index_missing");
+            }
+        }
+        ByteBuffer slots = ByteBuffer.allocate(readBytes).put(0, buffer, 0, readBytes);
+        return new SegmentIndex(segment, slots, readBytes / IndexEntry.SIZE);
+    }
+
+    /** Returns the last entry that satisfies {@code condition}, which holds for a prefix, or the segment's start. */
+    IndexEntry findLastEntry(Predicate<IndexEntry> condition) {
+        IndexEntry result = new IndexEntry(segment.baseOffset(), Segment.HEADER_SIZE, Long.MIN_VALUE);
+        int low = 1;
+        int high = slotCount - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            int slot = middle;
+            IndexEntry entry = IndexEntry.decodeEntry(slots, slot, segment.id());
+            while (entry == null && slot < high) {
+                CodeProbes.recordHit("storage.index_entry_damaged");
+                entry = IndexEntry.decodeEntry(slots, ++slot, segment.id());
+            }
+            if (entry != null && condition.test(entry)) {
+                result = entry;
+                low = slot + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return result;
+    }
+
+    /** Returns the first known boundary above {@code offset}, at the latest the segment's end. */
+    IndexEntry findEntryAbove(long offset) {
+        for (int slot = 1; slot < slotCount; slot++) {
+            IndexEntry entry = IndexEntry.decodeEntry(slots, slot, segment.id());
+            if (entry != null && entry.offset() > offset) {
+                return entry;
+            }
+        }
+        return new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());
+    }
+}

@@ -1,0 +1,19 @@
+package io.runflat.storage.segment;
+
+/** What to read from a segment. */
+public sealed interface SegmentQuery {
+    long UNKNOWN_POSITION = -1;
+
+    /**
+     * About {@code sizeBytes} of batches, from the one that contains {@code offset}.
+     *
+     * @param positionHint where a sequential reader's last read ended, which saves the index lookup
+     */
+    record ReadBatches(long offset, long positionHint, int sizeBytes) implements SegmentQuery {}
+
+    /** The first batch that ends above {@code fromOffset} and reaches {@code timestampMs}. */
+    record FindTimestamp(long timestampMs, long fromOffset) implements SegmentQuery {}
+
+    /** The highest timestamp of the batches that end above {@code fromOffset}. */
+    record FindMaxTimestamp(long fromOffset) implements SegmentQuery {}
+}

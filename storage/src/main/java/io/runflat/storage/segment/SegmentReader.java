@@ -1,0 +1,139 @@
+package io.runflat.storage.segment;
+
+import io.netty.buffer.ByteBufUtil;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.RecordBatches;
+import io.runflat.storage.EpochHistory;
+import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.io.MonitoredLoop;
+import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.memory.MemoryBudget;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Runs paced queries on the read loops. A file is open only during a query. Thread-safe. */
+public final class SegmentReader {
+    private final DirectoryContext context;
+    private final MemoryBudget budget;
+    private final List<ReadBuffer> readBuffers;
+
+    public SegmentReader(DirectoryContext context, MemoryBudget budget, List<EventLoop> readLoops) {
+        this.context = context;
+        this.budget = budget;
+        this.readBuffers = readLoops.stream()
+                .map(loop -> new ReadBuffer(new MonitoredLoop(loop)))
+                .toList();
+    }
+
+    public List<MonitoredLoop> getLoops() {
+        return readBuffers.stream().map(ReadBuffer::getLoop).toList();
+    }
+
+    /** {@code callback} runs on a read loop. {@code epochs} must not change. */
+    public void submitQuery(Segment segment, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
+        int readBytes = query instanceof SegmentQuery.ReadBatches read
+                ? read.sizeBytes()
+                : Math.min(
+                        2 * segment.indexIntervalBytes(),
+                        context.config().segments().ioBytes());
+        ReadBuffer buffer = findLeastBusyBuffer();
+        long delayNanos = context.scheduler().reserveRead((int) Math.min(readBytes, segment.endPosition()));
+        buffer.getLoop().submitTask(delayNanos, () -> {
+            ReadResult result = new ReadResult.Unavailable();
+            if (!context.status().isStopped()) {
+                try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, buffer, readBytes)) {
+                    result = runQuery(scanner, segment, query);
+                } catch (IOException e) {
+                    context.status().failDirectory(e);
+                }
+            }
+            callback.accept(result);
+        });
+    }
+
+    private ReadBuffer findLeastBusyBuffer() {
+        ReadBuffer best = readBuffers.getFirst();
+        for (ReadBuffer buffer : readBuffers) {
+            if (buffer.getLoop().getPendingCount() < best.getLoop().getPendingCount()) {
+                best = buffer;
+            }
+        }
+        return best;
+    }
+
+    private ReadResult runQuery(SegmentScanner scanner, Segment segment, SegmentQuery query) throws IOException {
+        return switch (query) {
+            case SegmentQuery.ReadBatches read -> readBatches(scanner, segment, read);
+            case SegmentQuery.FindTimestamp find -> findTimestamp(scanner, find.timestampMs(), find.fromOffset());
+            case SegmentQuery.FindMaxTimestamp find -> findMaxTimestamp(scanner, find.fromOffset());
+        };
+    }
+
+    private ReadResult readBatches(SegmentScanner scanner, Segment segment, SegmentQuery.ReadBatches read)
+            throws IOException {
+        if (!seekToBatch(scanner, read)) {
+            return describeCorruption(scanner);
+        }
+        long remainingBytes = segment.endPosition() - scanner.getNextPosition() + scanner.getBatchBytes();
+        int windowBytes = scanner.getWindow().capacity() - scanner.getBatchIndex();
+        Chunk chunk = budget.allocateChunk(
+                (int) Math.min(windowBytes, remainingBytes),
+                RecordBatches.getBaseOffset(scanner.getWindow(), scanner.getBatchIndex()));
+        do {
+            chunk.appendBatch(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes());
+        } while (scanner.nextBatch(false));
+        return new ReadResult.Batches(chunk, scanner.getNextPosition());
+    }
+
+    private static boolean seekToBatch(SegmentScanner scanner, SegmentQuery.ReadBatches read) throws IOException {
+        if (read.positionHint() != SegmentQuery.UNKNOWN_POSITION) {
+            scanner.seekTo(read.offset(), read.positionHint());
+            // A repair may have moved the batch, so a mismatch here does not prove corruption.
+            if (scanner.nextBatch(true)) {
+                return true;
+            }
+        }
+        scanner.seekToLastEntry(entry -> entry.offset() <= read.offset());
+        while (scanner.nextBatch(true)) {
+            if (scanner.getNextOffset() > read.offset()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static ReadResult findTimestamp(SegmentScanner scanner, long timestampMs, long fromOffset)
+            throws IOException {
+        scanner.seekToLastEntry(entry -> entry.offset() <= fromOffset || entry.maxTimestampMs() < timestampMs);
+        while (scanner.nextBatch(true)) {
+            if (scanner.getNextOffset() > fromOffset && getBatchTimestamp(scanner) >= timestampMs) {
+                return new ReadResult.FoundBatch(
+                        ByteBufUtil.getBytes(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes()));
+            }
+        }
+        return scanner.isAtEnd() ? new ReadResult.NoMatch() : describeCorruption(scanner);
+    }
+
+    private static ReadResult findMaxTimestamp(SegmentScanner scanner, long fromOffset) throws IOException {
+        scanner.seekToLastEntry(entry -> entry.offset() <= fromOffset);
+        long maxTimestampMs = Long.MIN_VALUE;
+        while (scanner.nextBatch(true)) {
+            if (scanner.getNextOffset() > fromOffset) {
+                maxTimestampMs = Math.max(maxTimestampMs, getBatchTimestamp(scanner));
+            }
+        }
+        return scanner.isAtEnd() ? new ReadResult.MaxTimestamp(maxTimestampMs) : describeCorruption(scanner);
+    }
+
+    private static long getBatchTimestamp(SegmentScanner scanner) {
+        return RecordBatches.getMaxTimestamp(scanner.getWindow(), scanner.getBatchIndex());
+    }
+
+    private static ReadResult describeCorruption(SegmentScanner scanner) throws IOException {
+        CodeProbes.recordHit("storage.segment_corruption");
+        return new ReadResult.Corrupt(
+                scanner.getNextOffset(), scanner.findEndOfCorruption().offset());
+    }
+}

@@ -1,0 +1,175 @@
+package io.runflat.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import io.runflat.storage.EpochHistory;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.DirectoryContext;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over the batches of a segment and verifies every byte. The batch checksum omits three fields: the base offset
+ * must continue the previous batch, the leader epoch must match the epoch history, and a wrong length fails the checksum.
+ * A missing or short file looks like corruption.
+ */
+final class SegmentScanner implements Closeable {
+    private final DirectoryContext context;
+    private final Segment segment;
+    private final EpochHistory epochs;
+    private final ReadBuffer readBuffer;
+    private final int readBytes;
+    private final @Nullable FileHandle file;
+    private @Nullable SegmentIndex index;
+    private ByteBuf window = Unpooled.EMPTY_BUFFER;
+    private long windowPosition;
+    private long nextOffset;
+    private long nextPosition;
+    private int batchIndex;
+
+    SegmentScanner(DirectoryContext context, Segment segment, EpochHistory epochs, ReadBuffer readBuffer, int readBytes)
+            throws IOException {
+        this.context = context;
+        this.segment = segment;
+        this.epochs = epochs;
+        this.readBuffer = readBuffer;
+        this.readBytes = readBytes;
+        this.file = openIfPresent(context, segment);
+    }
+
+    private static @Nullable FileHandle openIfPresent(DirectoryContext context, Segment segment) throws IOException {
+        try {
+            return context.fileSystem()
+                    .openFile(SegmentFiles.getDataPath(context, segment), FileSystem.OpenMode.DIRECT_READ);
+        } catch (NoSuchFileException e) {
+            CodeProbes.recordHit("storage.segment_missing");
+            return null;
+        }
+    }
+
+    /** Holds the current batch until the next call that reads. */
+    ByteBuf getWindow() {
+        return window;
+    }
+
+    int getBatchIndex() {
+        return batchIndex;
+    }
+
+    int getBatchBytes() {
+        return RecordBatches.getSize(window, batchIndex);
+    }
+
+    /** The end offset of the last verified batch. */
+    long getNextOffset() {
+        return nextOffset;
+    }
+
+    /** The file position after the last verified batch, before any padding. */
+    long getNextPosition() {
+        return nextPosition;
+    }
+
+    boolean isAtEnd() {
+        return nextOffset >= segment.endOffset();
+    }
+
+    void seekTo(long offset, long position) {
+        nextOffset = offset;
+        nextPosition = position;
+    }
+
+    /** Moves to the last index entry that satisfies {@code condition}, and returns it. */
+    IndexEntry seekToLastEntry(Predicate<IndexEntry> condition) throws IOException {
+        IndexEntry entry = getIndex().findLastEntry(condition);
+        seekTo(entry.offset(), entry.position());
+        return entry;
+    }
+
+    /** Returns where verified reading can resume after the batch at the next offset turned out to be corrupt. */
+    IndexEntry findEndOfCorruption() throws IOException {
+        return getIndex().findEntryAbove(nextOffset);
+    }
+
+    /** Moves to the next batch. Returns false at the end, at corruption, or where a read is needed but not allowed. */
+    boolean nextBatch(boolean allowRead) throws IOException {
+        if (isAtEnd()) {
+            return false;
+        }
+        long position = nextPosition;
+        while (loadRange(position, 1, allowRead) && window.getByte(toIndex(position)) == Segment.PADDING) {
+            position++;
+        }
+        if (!loadRange(position, RecordBatches.HEADER_SIZE, allowRead)) {
+            return false;
+        }
+        int size = RecordBatches.getSize(window, toIndex(position));
+        if (size < RecordBatches.HEADER_SIZE
+                || size > segment.maxBatchBytes()
+                || !loadRange(position, size, allowRead)) {
+            return false;
+        }
+        if (!isExpectedBatch(window, toIndex(position), toIndex(position) + size, nextOffset, epochs)) {
+            return false;
+        }
+        batchIndex = toIndex(position);
+        seekTo(RecordBatches.getEndOffset(window, batchIndex), position + size);
+        return true;
+    }
+
+    static boolean isExpectedBatch(ByteBuf buffer, int index, int endIndex, long baseOffset, EpochHistory epochs) {
+        if (!RecordBatches.isValid(buffer, index, endIndex)
+                || RecordBatches.getBaseOffset(buffer, index) != baseOffset) {
+            return false;
+        }
+        // The history has no epoch for batches below the start of the log, which are skipped but never served.
+        int epoch = epochs.findEpochOfOffset(baseOffset);
+        return epoch < 0 || epoch == RecordBatches.getLeaderEpoch(buffer, index);
+    }
+
+    private boolean loadRange(long position, int length, boolean allowRead) throws IOException {
+        if (position + length > segment.endPosition()) {
+            return false;
+        }
+        if (!isInWindow(position, length) && allowRead && file != null) {
+            windowPosition = Blocks.alignDown(position);
+            long endPosition = Math.min(segment.endPosition(), Math.max(position + length, windowPosition + readBytes));
+            ByteBuffer buffer = readBuffer.prepareBuffer((int) (Blocks.alignUp(endPosition) - windowPosition));
+            file.read(buffer, windowPosition);
+            window = Unpooled.wrappedBuffer(buffer.flip());
+        }
+        return isInWindow(position, length);
+    }
+
+    private boolean isInWindow(long position, int length) {
+        return position >= windowPosition && position + length <= windowPosition + window.capacity();
+    }
+
+    private int toIndex(long position) {
+        return (int) (position - windowPosition);
+    }
+
+    private SegmentIndex getIndex() throws IOException {
+        if (index == null) {
+            window = Unpooled.EMPTY_BUFFER;
+            index = SegmentIndex.loadIndex(
+                    context.fileSystem(), SegmentFiles.getIndexPath(context, segment), segment, readBuffer);
+        }
+        return index;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.runflat.storage.wal;
+
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.file.Checksums;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Cuts the queued entries into frames. Owned by the WAL loop, except that any shard may enqueue. */
+final class FrameBuilder {
+    private static final int HEADER_NOT_WRITTEN = -1;
+
+    private record HandOff(WalSubmitter submitter, List<WalEntry> entries) {}
+
+    private final Queue<HandOff> handOffs = new ConcurrentLinkedQueue<>();
+    private final Map<WalSubmitter, Integer> completedCounts = new LinkedHashMap<>();
+    private final ByteBuffer frame;
+    private int nextEntryIndex;
+    private int copiedPayloadBytes = HEADER_NOT_WRITTEN;
+    private int continuationBytes;
+    private boolean containsMutation;
+    private boolean full;
+
+    FrameBuilder(int maxFrameBytes) {
+        frame = Blocks.allocateBuffer(maxFrameBytes);
+    }
+
+    void enqueueEntries(WalSubmitter submitter, List<WalEntry> entries) {
+        handOffs.add(new HandOff(submitter, entries));
+    }
+
+    boolean hasEntries() {
+        return !handOffs.isEmpty();
+    }
+
+    /** Whether the last frame left entries in the queue. */
+    boolean isFull() {
+        return full;
+    }
+
+    /** Whether the last frame contains more than barriers. */
+    boolean containsMutation() {
+        return containsMutation;
+    }
+
+    /** Copies entries into a new frame of at most {@code maxBytes}. */
+    void fillFrame(int maxBytes) {
+        frame.clear().limit(Math.min(maxBytes, frame.capacity())).position(FrameHeader.SIZE);
+        continuationBytes = 0;
+        containsMutation = false;
+        full = false;
+        for (HandOff handOff = handOffs.peek(); handOff != null && !full; handOff = handOffs.peek()) {
+            int firstIndex = nextEntryIndex;
+            List<WalEntry> entries = handOff.entries();
+            while (nextEntryIndex < entries.size() && copyEntry(entries.get(nextEntryIndex))) {
+                nextEntryIndex++;
+            }
+            if (nextEntryIndex > firstIndex) {
+                completedCounts.merge(handOff.submitter(), nextEntryIndex - firstIndex, Integer::sum);
+            }
+            full = nextEntryIndex < entries.size();
+            if (!full) {
+                handOffs.remove();
+                nextEntryIndex = 0;
+            }
+        }
+    }
+
+    /** Adds the header and returns the frame's blocks. */
+    ByteBuffer sealFrame(long sequence, long metadataVersion, long salt) {
+        int payloadBytes = frame.position() - FrameHeader.SIZE;
+        int checksum = Checksums.computeChecksum(sequence, frame, FrameHeader.SIZE, payloadBytes);
+        // One write is in flight at a time, so the previous frame is durable.
+        FrameHeader header =
+                new FrameHeader(sequence, sequence - 1, metadataVersion, payloadBytes, continuationBytes, checksum);
+        header.encodeHeader(frame, salt);
+        return frame.slice(0, header.getFrameBytes());
+    }
+
+    /** Tells each shard how many of its entries ended in the last frame. */
+    void reportDurableEntries() {
+        completedCounts.forEach(WalSubmitter::reportDurableEntries);
+        completedCounts.clear();
+    }
+
+    /** Returns whether the entry ends in this frame. */
+    private boolean copyEntry(WalEntry entry) {
+        if (copiedPayloadBytes != HEADER_NOT_WRITTEN) {
+            continuationBytes = Math.min(entry.payloadBytes - copiedPayloadBytes, frame.remaining());
+        } else if (frame.remaining() >= EntryHeader.SIZE) {
+            entry.header.encodeHeader(frame, entry.payloadBytes);
+            copiedPayloadBytes = 0;
+        } else {
+            return false;
+        }
+        containsMutation |= entry.header.type() != EntryHeader.Type.BARRIER;
+        int length = Math.min(entry.payloadBytes - copiedPayloadBytes, frame.remaining());
+        frame.put(frame.position(), entry.payload, entry.payloadIndex + copiedPayloadBytes, length);
+        frame.position(frame.position() + length);
+        copiedPayloadBytes += length;
+        if (copiedPayloadBytes < entry.payloadBytes) {
+            return false;
+        }
+        copiedPayloadBytes = HEADER_NOT_WRITTEN;
+        return true;
+    }
+}

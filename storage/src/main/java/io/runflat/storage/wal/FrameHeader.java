@@ -1,0 +1,66 @@
+package io.runflat.storage.wal;
+
+import static io.runflat.storage.file.Checksums.computeChecksum;
+
+import io.runflat.storage.file.Blocks;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of a WAL frame, which starts a block. Its checksum is salted with a secret of the directory, so that no
+ * record content can pass for a header.
+ *
+ * @param syncedSequence all frames up to this one were durable before this frame was written
+ * @param continuationBytes the leading payload bytes that belong to an entry from an earlier frame
+ */
+record FrameHeader(
+        long sequence,
+        long syncedSequence,
+        long metadataVersion,
+        int payloadBytes,
+        int continuationBytes,
+        int payloadChecksum) {
+    static final int SIZE = 48;
+
+    /** Starts a new file, which tells it from a file with a damaged first block. Real sequences start at 1. */
+    static final FrameHeader UNUSED_FILE = new FrameHeader(0, 0, 0, 0, 0, 0);
+
+    private static final int MAGIC = 0x5246574C; // "RFWL"
+    private static final int FORMAT_VERSION = 1;
+    private static final int CHECKSUM_INDEX = SIZE - Integer.BYTES;
+
+    /** Returns null unless an intact header starts at {@code index}. */
+    static @Nullable FrameHeader decodeHeader(ByteBuffer buffer, int index, long salt) {
+        if (buffer.getInt(index) != MAGIC
+                || buffer.getInt(index + Integer.BYTES) != FORMAT_VERSION
+                || buffer.getInt(index + CHECKSUM_INDEX) != computeChecksum(salt, buffer, index, CHECKSUM_INDEX)) {
+            return null;
+        }
+        ByteBuffer input = buffer.slice(index, SIZE).position(2 * Integer.BYTES);
+        return new FrameHeader(
+                input.getLong(), input.getLong(), input.getLong(), input.getInt(), input.getInt(), input.getInt());
+    }
+
+    void encodeHeader(ByteBuffer frame, long salt) {
+        frame.slice(0, SIZE)
+                .putInt(MAGIC)
+                .putInt(FORMAT_VERSION)
+                .putLong(sequence)
+                .putLong(syncedSequence)
+                .putLong(metadataVersion)
+                .putInt(payloadBytes)
+                .putInt(continuationBytes)
+                .putInt(payloadChecksum);
+        frame.putInt(CHECKSUM_INDEX, computeChecksum(salt, frame, 0, CHECKSUM_INDEX));
+    }
+
+    int getFrameBytes() {
+        return (int) Blocks.alignUp(SIZE + payloadBytes);
+    }
+
+    boolean hasIntactPayload(ByteBuffer buffer, int frameIndex) {
+        return payloadBytes >= 0
+                && payloadBytes <= buffer.limit() - frameIndex - SIZE
+                && payloadChecksum == computeChecksum(sequence, buffer, frameIndex + SIZE, payloadBytes);
+    }
+}

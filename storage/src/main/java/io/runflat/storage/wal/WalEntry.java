@@ -1,0 +1,29 @@
+package io.runflat.storage.wal;
+
+import java.nio.ByteBuffer;
+
+/** An entry on its way to the WAL. Its payload is a range of a buffer, which is copied only into the frame. */
+public abstract class WalEntry {
+    final EntryHeader header;
+    final ByteBuffer payload;
+    final int payloadIndex;
+    int payloadBytes;
+    long submittedNanos;
+
+    /** Whether the shard has not yet handed the entry to the writer. */
+    boolean open = true;
+
+    protected WalEntry(EntryHeader header, ByteBuffer payload, int payloadIndex, int payloadBytes) {
+        this.header = header;
+        this.payload = payload;
+        this.payloadIndex = payloadIndex;
+        this.payloadBytes = payloadBytes;
+    }
+
+    public final boolean isOpen() {
+        return open;
+    }
+
+    /** Runs on the shard's loop, in submission order. */
+    protected abstract void onDurable();
+}

@@ -1,0 +1,84 @@
+package io.runflat.storage.wal;
+
+import io.runflat.common.file.DiskFullException;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import io.runflat.common.file.FileSystem.OpenMode;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.DirectoryContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/**
+ * Zero-fills new WAL files ahead of the writer, because a synced write to an unwritten extent also commits the file
+ * system's journal. Owned by the background loop.
+ */
+public final class WalFilePreparer {
+    /** 125 MB/s. With fewer than two free files the writes are not paced. */
+    private static final long DELAY_NANOS_PER_BYTE = 8;
+
+    private final DirectoryContext context;
+    private final WalFilePool pool;
+    private final long salt;
+    private final Path temporaryPath;
+    private final ByteBuffer zeros;
+    private boolean running;
+
+    public WalFilePreparer(DirectoryContext context, WalFilePool pool, long salt) {
+        this.context = context;
+        this.pool = pool;
+        this.salt = salt;
+        this.temporaryPath = context.path().resolve(WalFile.DIRECTORY_NAME).resolve("next.tmp");
+        this.zeros = Blocks.allocateBuffer(context.config().segments().ioBytes());
+    }
+
+    public void prepareFileIfNeeded() {
+        if (!running && pool.needsNewFile() && (!context.status().isFull() || pool.getFreeCount() == 0)) {
+            running = true;
+            context.background().submitTask(0, () -> continueFile(0));
+        }
+    }
+
+    private void continueFile(int position) throws IOException {
+        int fileBytes = context.config().wal().fileBytes();
+        int length = Math.min(zeros.capacity(), fileBytes - position);
+        try {
+            writeZeros(position, length, position + length == fileBytes);
+            if (position + length < fileBytes) {
+                long delayNanos = pool.getFreeCount() < 2 ? 0 : length * DELAY_NANOS_PER_BYTE;
+                context.background().submitTask(delayNanos, () -> continueFile(position + length));
+                return;
+            }
+            publishFile(new WalFile(pool.allocateIndex(), fileBytes));
+        } catch (DiskFullException e) {
+            running = false;
+            context.fileSystem().deleteIfExists(temporaryPath);
+            throw e;
+        }
+        running = false;
+        prepareFileIfNeeded();
+    }
+
+    private void writeZeros(int position, int length, boolean isLast) throws IOException {
+        if (position == 0) {
+            context.fileSystem().deleteIfExists(temporaryPath);
+            FrameHeader.UNUSED_FILE.encodeHeader(zeros, salt);
+        } else {
+            zeros.put(0, new byte[FrameHeader.SIZE]);
+        }
+        try (FileHandle file = context.fileSystem().openFile(temporaryPath, OpenMode.DIRECT_WRITE)) {
+            file.write(zeros.slice(0, length), position);
+            if (isLast) {
+                file.sync();
+            }
+        }
+    }
+
+    private void publishFile(WalFile file) throws IOException {
+        FileSystem fileSystem = context.fileSystem();
+        fileSystem.renameFile(temporaryPath, context.path().resolve(file.getRelativePath()));
+        fileSystem.syncDirectory(context.path().resolve(WalFile.DIRECTORY_NAME));
+        pool.addFreeFile(file);
+    }
+}

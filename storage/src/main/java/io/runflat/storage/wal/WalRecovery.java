@@ -1,0 +1,180 @@
+package io.runflat.storage.wal;
+
+import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem.OpenMode;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.DirectoryContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Replays the chain of frames with consecutive sequence numbers, and decides why it ends. A stale frame in a recycled
+ * file has a lower sequence, so it ends the chain like a torn one. Runs on the background loop.
+ */
+public final class WalRecovery {
+    private static final long DAMAGED_FIRST_BLOCK = -1;
+
+    private final DirectoryContext context;
+    private final long salt;
+    private final Map<WalFile, Long> firstSequences = new LinkedHashMap<>();
+    private final List<WalFile> liveFiles = new ArrayList<>();
+    private final List<Path> unusableFiles = new ArrayList<>();
+    private ByteBuffer content = Blocks.allocateBuffer(BLOCK_SIZE);
+    private WalCursor cursor = WalCursor.beforeAnyFile(1);
+    private long metadataVersion;
+    private int nextFileIndex;
+
+    /** Reads the first block of each file. A file of the wrong size counts as missing. */
+    public WalRecovery(DirectoryContext context, long salt) throws IOException {
+        this.context = context;
+        this.salt = salt;
+        for (String name : context.fileSystem().listDirectory(context.path().resolve(WalFile.DIRECTORY_NAME))) {
+            WalFile file = WalFile.parseName(name);
+            if (file == null) {
+                continue;
+            }
+            nextFileIndex = Math.max(nextFileIndex, file.index() + 1);
+            try (FileHandle handle = openFile(file)) {
+                if (handle.getSize() == file.sizeBytes() && handle.read(content.clear(), 0) == BLOCK_SIZE) {
+                    FrameHeader header = FrameHeader.decodeHeader(content, 0, salt);
+                    firstSequences.put(file, header == null ? DAMAGED_FIRST_BLOCK : header.sequence());
+                } else {
+                    unusableFiles.add(context.path().resolve(file.getRelativePath()));
+                }
+            }
+        }
+    }
+
+    public int getFileCount() {
+        return firstSequences.size();
+    }
+
+    public List<Path> getUnusableFiles() {
+        return unusableFiles;
+    }
+
+    /** The location of the next frame to write. */
+    public WalCursor getCursor() {
+        return cursor;
+    }
+
+    public long getMetadataVersion() {
+        return metadataVersion;
+    }
+
+    /** Returns false if a synced frame was lost. {@code handler} has then received the entries before that frame. */
+    public boolean replayEntries(WalCursor start, EntryDecoder.EntryHandler handler) throws IOException {
+        cursor = start;
+        EntryDecoder decoder = new EntryDecoder(handler);
+        if (!start.file().equals(WalFile.NONE)) {
+            if (!firstSequences.containsKey(start.file())) {
+                return false;
+            }
+            replayFile(start, decoder);
+            liveFiles.add(start.file());
+        }
+        while (cursor.isAtEndOfFile() && replayNextFile(decoder)) {
+            liveFiles.add(cursor.file());
+        }
+        if (!liveFiles.isEmpty()) {
+            // A killed process may have left its last write readable but not durable.
+            try (FileHandle handle = openFile(liveFiles.getLast())) {
+                handle.sync();
+            }
+        }
+        return !hasProofOfLoss();
+    }
+
+    /** Frees all files and continues above every sequence that they can contain. A checkpoint must follow. */
+    public void discardFrames() {
+        long sequence = cursor.sequence();
+        long blockCount = 0;
+        for (Map.Entry<WalFile, Long> entry : firstSequences.entrySet()) {
+            sequence = Math.max(sequence, entry.getValue());
+            blockCount += entry.getKey().sizeBytes() / BLOCK_SIZE;
+        }
+        cursor = WalCursor.beforeAnyFile(sequence + blockCount);
+        liveFiles.clear();
+    }
+
+    public WalFilePool createFilePool() {
+        List<WalFile> freeFiles = new ArrayList<>(firstSequences.keySet());
+        freeFiles.removeAll(liveFiles);
+        return new WalFilePool(context.config().wal().maxFileCount(), liveFiles, freeFiles, nextFileIndex);
+    }
+
+    /** Several files start with the expected sequence if all but one of those frames were torn. */
+    private boolean replayNextFile(EntryDecoder decoder) throws IOException {
+        long sequence = cursor.sequence();
+        for (Map.Entry<WalFile, Long> entry : firstSequences.entrySet()) {
+            if (entry.getValue() == sequence) {
+                replayFile(new WalCursor(entry.getKey(), 0, sequence), decoder);
+                if (cursor.sequence() > sequence) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void replayFile(WalCursor start, EntryDecoder decoder) throws IOException {
+        readFile(start.file());
+        WalCursor next = start;
+        while (!next.isAtEndOfFile()) {
+            FrameHeader header = FrameHeader.decodeHeader(content, next.position(), salt);
+            if (header == null || header.sequence() != next.sequence()) {
+                return;
+            }
+            if (!header.hasIntactPayload(content, next.position())) {
+                CodeProbes.recordHit("storage.torn_tail");
+                return;
+            }
+            decoder.decodePayload(
+                    content.slice(next.position() + FrameHeader.SIZE, header.payloadBytes()),
+                    header.continuationBytes());
+            metadataVersion = Math.max(metadataVersion, header.metadataVersion());
+            next = next.skipFrame(header.getFrameBytes());
+            cursor = next;
+        }
+    }
+
+    /** Looks for a header which states that the first missing frame was synced. */
+    private boolean hasProofOfLoss() throws IOException {
+        for (Map.Entry<WalFile, Long> entry : firstSequences.entrySet()) {
+            WalFile file = entry.getKey();
+            if (file.equals(cursor.file())
+                    || entry.getValue() == DAMAGED_FIRST_BLOCK
+                    || entry.getValue() >= cursor.sequence()) {
+                readFile(file);
+                for (int position = 0; position < file.sizeBytes(); position += BLOCK_SIZE) {
+                    FrameHeader header = FrameHeader.decodeHeader(content, position, salt);
+                    if (header != null && header.syncedSequence() >= cursor.sequence()) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private void readFile(WalFile file) throws IOException {
+        if (content.capacity() < file.sizeBytes()) {
+            content = Blocks.allocateBuffer(file.sizeBytes());
+        }
+        try (FileHandle handle = openFile(file)) {
+            handle.read(content.clear().limit(file.sizeBytes()), 0);
+        }
+    }
+
+    private FileHandle openFile(WalFile file) throws IOException {
+        return context.fileSystem().openFile(context.path().resolve(file.getRelativePath()), OpenMode.DIRECT_READ);
+    }
+}

@@ -1,0 +1,186 @@
+package io.runflat.storage.wal;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.file.DiskFullException;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem.OpenMode;
+import io.runflat.storage.io.DirectoryContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit: writes one frame at a time with O_DSYNC, no sooner than the commit interval after the last. Runs on the
+ * WAL loop; the public methods are thread-safe.
+ */
+public final class WalWriter {
+    private final DirectoryContext context;
+    private final EventLoop loop;
+    private final WalFilePool files;
+    private final long salt;
+    private final FrameBuilder builder;
+    private final Runnable commitTask = this::commitFrame;
+    private final AtomicLong requestedMetadataVersion;
+
+    /** While true, a task will look at the queue, so a shard need not wake the loop. True until the start. */
+    private final AtomicBoolean active = new AtomicBoolean(true);
+
+    private @Nullable FileHandle openFile;
+    private volatile WalCursor cursor;
+    private volatile long durableMetadataVersion;
+    private volatile boolean lastFrameHasMutation;
+
+    public WalWriter(
+            DirectoryContext context,
+            EventLoop loop,
+            WalFilePool files,
+            long salt,
+            WalCursor cursor,
+            long metadataVersion) {
+        this.context = context;
+        this.loop = loop;
+        this.files = files;
+        this.salt = salt;
+        this.cursor = cursor;
+        this.durableMetadataVersion = metadataVersion;
+        this.requestedMetadataVersion = new AtomicLong(metadataVersion);
+        this.builder = new FrameBuilder(context.config().wal().maxFrameBytes());
+    }
+
+    public void startWriting() {
+        loop.execute(commitTask);
+    }
+
+    /** The location of the next frame. All earlier frames are durable. */
+    public WalCursor getCursor() {
+        return cursor;
+    }
+
+    public void recordMetadataVersion(long version) {
+        requestedMetadataVersion.accumulateAndGet(version, Math::max);
+    }
+
+    public long getRequestedMetadataVersion() {
+        return requestedMetadataVersion.get();
+    }
+
+    public long getDurableMetadataVersion() {
+        return durableMetadataVersion;
+    }
+
+    /**
+     * Returns whether a frame is useful even without entries. Only a later frame lets recovery tell damage to the last
+     * one from a torn write.
+     */
+    public boolean needsAnotherFrame() {
+        return lastFrameHasMutation || requestedMetadataVersion.get() > durableMetadataVersion;
+    }
+
+    /** Requires a stopped directory. Afterwards the writer reads no payload. */
+    public CompletableFuture<Void> closeWriter() {
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        loop.execute(() -> {
+            try {
+                closeFile();
+            } catch (IOException e) {
+                context.status().failDirectory(e);
+            }
+            closed.complete(null);
+        });
+        return closed;
+    }
+
+    void enqueueEntries(WalSubmitter submitter, List<WalEntry> entries) {
+        builder.enqueueEntries(submitter, entries);
+        activateIfIdle();
+    }
+
+    private void activateIfIdle() {
+        if (!active.get() && active.compareAndSet(false, true)) {
+            loop.execute(commitTask);
+        }
+    }
+
+    private void commitFrame() {
+        if (context.status().isStopped()) {
+            return;
+        }
+        if (!builder.hasEntries()) {
+            active.set(false);
+            if (builder.hasEntries()) {
+                activateIfIdle();
+            }
+            return;
+        }
+        try {
+            FileHandle file = openFileWithSpace();
+            if (file != null) {
+                builder.fillFrame(cursor.file().sizeBytes() - cursor.position());
+                // Read after the entries were taken, so it is at least the version that preceded any of them.
+                long metadataVersion = requestedMetadataVersion.get();
+                writeFrame(file, builder.sealFrame(cursor.sequence(), metadataVersion, salt), metadataVersion);
+            }
+        } catch (IOException e) {
+            context.status().failDirectory(e);
+        }
+    }
+
+    /** Returns null if no file is free. The pool then resumes the writer. */
+    private @Nullable FileHandle openFileWithSpace() throws IOException {
+        if (cursor.isAtEndOfFile()) {
+            closeFile();
+            WalFile next = files.takeFile(this::startWriting);
+            if (next == null) {
+                CodeProbes.recordHit("storage.wal_without_free_file");
+                return null;
+            }
+            cursor = new WalCursor(next, 0, cursor.sequence());
+        }
+        if (openFile == null) {
+            openFile = context.fileSystem()
+                    .openFile(context.path().resolve(cursor.file().getRelativePath()), OpenMode.DIRECT_SYNC_WRITE);
+        }
+        return openFile;
+    }
+
+    private void writeFrame(FileHandle file, ByteBuffer frame, long metadataVersion) {
+        if (context.status().isStopped()) {
+            return;
+        }
+        long startNanos = context.clock().getMonotonicNanos();
+        try {
+            file.write(frame.clear(), cursor.position());
+        } catch (DiskFullException e) {
+            // A copy-on-write file system needs space even to overwrite. The retry writes the whole frame again.
+            context.status().recordDiskFull();
+            loop.scheduleMs(context.config().timing().tickMs(), () -> writeFrame(file, frame, metadataVersion));
+            return;
+        } catch (IOException e) {
+            context.status().failDirectory(e);
+            return;
+        }
+        long latencyNanos = context.clock().getMonotonicNanos() - startNanos;
+        cursor = cursor.skipFrame(frame.capacity());
+        durableMetadataVersion = metadataVersion;
+        lastFrameHasMutation = builder.containsMutation();
+        builder.reportDurableEntries();
+        long delayNanos = context.scheduler().recordCommit(frame.capacity(), latencyNanos) - latencyNanos;
+        if (delayNanos > 0 && !builder.isFull()) {
+            loop.scheduleNanos(delayNanos, commitTask);
+        } else {
+            loop.execute(commitTask);
+        }
+    }
+
+    private void closeFile() throws IOException {
+        if (openFile != null) {
+            openFile.close();
+            openFile = null;
+        }
+    }
+}
