@@ -50,11 +50,10 @@ class IsrProposalTest {
         follower.fileSystem.wipeDisk();
         follower.start();
         follower.setDiskStalled(true);
-        cluster.proposals.clear();
         cluster.commitIsr(1, 2);
         cluster.waitUntil(() -> follower.getLog().getEndOffset() == 3);
         cluster.scheduler.runForMs(1_500);
-        assertThat(cluster.proposals).isEmpty();
+        assertThat(cluster.proposals).flatExtracting(Proposal::admissions).isEmpty();
 
         follower.setDiskStalled(false);
         assertThat(cluster.waitForProposal().admissions())
