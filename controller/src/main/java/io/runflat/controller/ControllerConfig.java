@@ -11,6 +11,8 @@ import java.util.SortedMap;
  * @param recoveryWaitMs how long a recovery election that has enough intact answers waits for the others
  * @param placementWidth the number of replication peers per broker at which automatic placement aims
  * @param autoLeaderRebalance whether leadership returns to the preferred replicas automatically
+ * @param leaderRebalanceIntervalMs the time between two batches of such handovers
+ * @param witnessIntervalMs how often the directories' durable sequence numbers are persisted
  */
 public record ControllerConfig(
         int nodeId,
@@ -19,10 +21,35 @@ public record ControllerConfig(
         long sessionTimeoutMs,
         long recoveryWaitMs,
         int placementWidth,
-        boolean autoLeaderRebalance) {
+        boolean autoLeaderRebalance,
+        long leaderRebalanceIntervalMs,
+        long witnessIntervalMs) {
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
     public static final long DEFAULT_RECOVERY_WAIT_MS = 10_000;
     public static final int DEFAULT_PLACEMENT_WIDTH = 6;
+    public static final long DEFAULT_LEADER_REBALANCE_INTERVAL_MS = 1_000;
+    public static final long DEFAULT_WITNESS_INTERVAL_MS = 3_000;
+
+    /** Uses the default intervals. */
+    public ControllerConfig(
+            int nodeId,
+            String clusterId,
+            SortedMap<Integer, Endpoint> voters,
+            long sessionTimeoutMs,
+            long recoveryWaitMs,
+            int placementWidth,
+            boolean autoLeaderRebalance) {
+        this(
+                nodeId,
+                clusterId,
+                voters,
+                sessionTimeoutMs,
+                recoveryWaitMs,
+                placementWidth,
+                autoLeaderRebalance,
+                DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
+                DEFAULT_WITNESS_INTERVAL_MS);
+    }
 
     public static ControllerConfig createDefault(int nodeId, String clusterId, SortedMap<Integer, Endpoint> voters) {
         return new ControllerConfig(

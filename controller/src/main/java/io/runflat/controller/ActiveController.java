@@ -1,0 +1,210 @@
+package io.runflat.controller;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
+import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.CreatePartitionsRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import io.runflat.transport.Transport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the decisions of one term. Each request or timeout is validated completely and then becomes records; a refusal
+ * writes nothing. Whatever is not in the metadata (sessions, recovery answers, timers) ends with the term.
+ */
+final class ActiveController {
+    private static final long TICK_MS = 50;
+    private static final int PRODUCER_ID_BLOCK_SIZE = 1_000;
+
+    private final ControllerConfig config;
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private final MetadataWriter writer;
+    private final MetadataState state;
+    private final PendingResponses responses;
+    private final PartitionControl partitions;
+    private final BrokerControl brokers;
+    private final BrokerRegistrations registrations;
+    private final IsrProposals proposals;
+    private final RecoveryElections recoveries;
+    private final PreferredElections preferredElections;
+    private final Reassignments reassignments;
+    private final TopicControl topics;
+    private final TopicConfigControl topicConfigs;
+    private @Nullable ScheduledTask tickTask;
+    private long lastTickMs;
+
+    ActiveController(
+            ControllerConfig config,
+            EventLoop loop,
+            Transport transport,
+            RandomGenerator random,
+            MetadataWriter writer) {
+        this.config = config;
+        this.loop = loop;
+        this.random = random;
+        this.writer = writer;
+        this.state = writer.getState();
+        this.partitions = new PartitionControl(writer);
+        this.brokers = new BrokerControl(config, writer, partitions, new BrokerProber(transport, loop));
+        this.responses = new PendingResponses(writer, brokers::getLowestAppliedVersion);
+        this.registrations = new BrokerRegistrations(writer, brokers, partitions);
+        this.proposals = new IsrProposals(state, partitions);
+        this.recoveries = new RecoveryElections(config.recoveryWaitMs(), state, partitions);
+        this.preferredElections = new PreferredElections(config, state, brokers, partitions);
+        this.reassignments = new Reassignments(state, partitions);
+        this.topics = new TopicControl(config.placementWidth(), writer, partitions, random);
+        this.topicConfigs = new TopicConfigControl(writer, partitions);
+    }
+
+    void start() {
+        if (state.getFormationId() == MetadataState.NO_FORMATION_ID) {
+            writer.writeRecord(new MetadataRecord.Formation(random.nextLong(1, Long.MAX_VALUE), config.clusterId()));
+        }
+        lastTickMs = loop.getClock().getMonotonicMs();
+        tickTask = loop.schedulePeriodic(TICK_MS, this::handleTick);
+    }
+
+    void close() {
+        if (tickTask != null) {
+            tickTask.cancel();
+        }
+        writer.close();
+        brokers.close();
+        responses.failAll();
+    }
+
+    long getAppendedVersion() {
+        return writer.getAppendedVersion();
+    }
+
+    void handleCommit() {
+        writer.flushBatch();
+        responses.sendReadyResponses();
+    }
+
+    void handleHeartbeat(Heartbeat.BrokerStatus status) {
+        brokers.handleHeartbeat(status);
+        responses.sendReadyResponses();
+    }
+
+    void handleDisconnect(int brokerId) {
+        brokers.probeBroker(brokerId);
+    }
+
+    /** Timeouts count only the time during which this loop ran: after a pause, the brokers' messages are still unread. */
+    private void handleTick() {
+        long nowMs = loop.getClock().getMonotonicMs();
+        long elapsedMs = Math.min(nowMs - lastTickMs, 2 * TICK_MS);
+        lastTickMs = nowMs;
+        brokers.advanceTime(elapsedMs);
+        partitions.advanceTime(elapsedMs);
+        recoveries.advanceTime(elapsedMs);
+        preferredElections.advanceTime(elapsedMs);
+        responses.advanceTime(elapsedMs);
+    }
+
+    void handleRequest(ControllerRequest<?> body, Responder responder) {
+        ControllerError error = responses.isFull()
+                ? ControllerError.THROTTLING_QUOTA_EXCEEDED
+                : EpochChecks.checkSenderIsNotAhead(state, body);
+        if (error != ControllerError.NONE) {
+            responder.sendFailure(error);
+            return;
+        }
+        switch (body) {
+            case RegisterBrokerRequest request -> serve(request, registrations::registerBroker, responder);
+            case AlterPartitionsRequest request -> serve(request, proposals::alterPartitions, responder);
+            case ReportPositionsRequest request -> serve(request, recoveries::reportPositions, responder);
+            case AllocateProducerIdsRequest request -> serve(request, this::allocateProducerIds, responder);
+            case DescribeQuorumRequest request -> serve(request, _ -> describeQuorum(), responder);
+            case CreateTopicsRequest request -> serveAdmin(request, topics::createTopics, responder);
+            case CreatePartitionsRequest request -> serveAdmin(request, topics::createPartitions, responder);
+            case DeleteTopicsRequest request -> {
+                serveAdmin(request, topics::deleteTopics, responder);
+                brokers.requireWrittenVersionForUnfencing();
+            }
+            case AlterTopicConfigsRequest request -> serveAdmin(request, topicConfigs::alterConfigs, responder);
+            case AlterReassignmentsRequest request -> serveAdmin(request, reassignments::alterReassignments, responder);
+            case ElectLeadersRequest request ->
+                serveAdmin(
+                        request, this::electLeaders, responder, () -> preferredElections.haveHandoversEnded(request));
+        }
+        if (writer.isBatchLarge()) {
+            writer.flushBatch();
+        }
+    }
+
+    private <R, Q extends ControllerRequest<R>> void serve(Q request, Function<Q, R> handler, Responder responder) {
+        long recordCount = writer.getRecordCount();
+        byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
+        responses.sendAfterCommit(responder, body, writer.getRecordCount() > recordCount);
+    }
+
+    private <R, Q extends ControllerRequest<R>> void serveAdmin(
+            Q request, Function<Q, R> handler, Responder responder) {
+        serveAdmin(request, handler, responder, () -> true);
+    }
+
+    /** The next request of an admin client may go to any broker, and must find the effect of this one there. */
+    private <R, Q extends ControllerRequest<R>> void serveAdmin(
+            Q request, Function<Q, R> handler, Responder responder, BooleanSupplier condition) {
+        long recordCount = writer.getRecordCount();
+        byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
+        responses.sendAfterBrokersApply(responder, body, writer.getRecordCount() > recordCount, condition);
+    }
+
+    private ElectLeadersRequest.Response electLeaders(ElectLeadersRequest request) {
+        return new ElectLeadersRequest.Response(request.targets().stream()
+                .map(target -> electLeader(request, target))
+                .toList());
+    }
+
+    private ElectLeadersRequest.Result electLeader(ElectLeadersRequest request, ElectLeadersRequest.Target target) {
+        try {
+            return switch (request.type()) {
+                case PREFERRED -> preferredElections.electPreferredLeader(target, request.dryRun());
+                case FORCED -> recoveries.forceElection(target, request.dryRun());
+            };
+        } catch (RefusalException refusal) {
+            return ElectLeadersRequest.Result.createRefusal(refusal.getOutcome());
+        }
+    }
+
+    private AllocateProducerIdsRequest.Response allocateProducerIds(AllocateProducerIdsRequest request) {
+        if (!EpochChecks.isCurrentIncarnation(state, request.brokerId(), request.brokerEpoch())) {
+            return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
+        }
+        long firstProducerId = state.getNextProducerId();
+        writer.writeRecord(new MetadataRecord.NextProducerId(firstProducerId + PRODUCER_ID_BLOCK_SIZE));
+        return new AllocateProducerIdsRequest.Response(ControllerError.NONE, firstProducerId, PRODUCER_ID_BLOCK_SIZE);
+    }
+
+    private DescribeQuorumRequest.Response describeQuorum() {
+        return new DescribeQuorumRequest.Response(
+                ControllerError.NONE,
+                config.nodeId(),
+                writer.getTerm(),
+                writer.getCommittedIndex(),
+                writer.getCommittedVersion(),
+                config.voters(),
+                brokers.describeSessions());
+    }
+}

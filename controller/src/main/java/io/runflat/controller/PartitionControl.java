@@ -1,0 +1,139 @@
+package io.runflat.controller;
+
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The only writer of partition records. Every change passes through the {@link LeadershipPolicy}, so each partition
+ * conforms to it at every version. Also ends the handovers that a leader does not complete in time.
+ */
+final class PartitionControl {
+    private static final long HANDOVER_TIMEOUT_MS = 300;
+
+    /** The timeout runs once {@code version}, which asks the leader to drain, has committed. */
+    private static final class Handover {
+        private final long version;
+        private long ageMs;
+
+        Handover(long version) {
+            this.version = version;
+        }
+    }
+
+    private final MetadataWriter writer;
+    private final MetadataState state;
+    private final LeadershipPolicy policy;
+    private final Map<PartitionId, Handover> handovers = new LinkedHashMap<>();
+
+    PartitionControl(MetadataWriter writer) {
+        this.writer = writer;
+        this.state = writer.getState();
+        this.policy = new LeadershipPolicy(state);
+        state.forEachPartition((partitionId, partition) -> {
+            if (partition.handoverTarget() != NO_BROKER) {
+                handovers.put(partitionId, new Handover(writer.getWrittenVersion()));
+            }
+        });
+    }
+
+    LeadershipPolicy getPolicy() {
+        return policy;
+    }
+
+    /** Every replica starts intact and in the ISR, since an empty log holds all committed records. */
+    void createPartition(PartitionId partitionId, List<Integer> replicas, List<DirectoryId> directories) {
+        int minInsyncReplicas = getTopicConfig(partitionId).getMinInsyncReplicas(replicas.size());
+        // The first change elects the leader and raises both epochs to their initial values.
+        PartitionInfo leaderless = new PartitionInfo(
+                replicas,
+                directories,
+                List.of(),
+                replicas,
+                NO_BROKER,
+                state.getInitialLeaderEpoch() - 1,
+                /* partitionEpoch= */ -1,
+                minInsyncReplicas,
+                minInsyncReplicas,
+                NO_BROKER,
+                /* recovering= */ false,
+                /* forcedElectionEpoch= */ -1);
+        writeChange(partitionId, new PartitionChange(leaderless));
+    }
+
+    /** Writes nothing if the result equals the current state. */
+    void writeChange(PartitionId partitionId, PartitionChange change) {
+        change.setMinInsyncReplicas(getTopicConfig(partitionId).getMinInsyncReplicas(change.getStableReplicaCount()));
+        policy.applyPolicy(change);
+        if (!change.hasChanges()) {
+            return;
+        }
+        PartitionInfo previous = change.getPrevious();
+        PartitionInfo next = change.build();
+        writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
+        if (next.handoverTarget() == NO_BROKER) {
+            handovers.remove(partitionId);
+        } else if (previous.handoverTarget() == NO_BROKER || previous.leader() != next.leader()) {
+            handovers.put(partitionId, new Handover(writer.getWrittenVersion()));
+        }
+        if (next.recovering() && !previous.recovering()) {
+            CodeProbes.recordHit("controller.recovery_started");
+        }
+    }
+
+    /** Called after the broker's condition changed. */
+    void reconcileBroker(int brokerId) {
+        state.forEachPartition((partitionId, partition) -> {
+            if (partition.isr().contains(brokerId)) {
+                writeChange(partitionId, new PartitionChange(partition));
+            }
+        });
+    }
+
+    /** A restarted broker has lost what was only in its memory, so it leaves even an ISR of which it is the last member. */
+    void removeFromAllIsrs(int brokerId) {
+        state.forEachPartition((partitionId, partition) -> {
+            if (partition.isr().contains(brokerId)) {
+                PartitionChange change = new PartitionChange(partition);
+                change.removeFromIsr(brokerId);
+                writeChange(partitionId, change);
+            }
+        });
+    }
+
+    void advanceTime(long elapsedMs) {
+        List<PartitionId> expired = new ArrayList<>();
+        handovers.forEach((partitionId, handover) -> {
+            if (handover.version <= writer.getCommittedVersion()) {
+                handover.ageMs += elapsedMs;
+            }
+            if (handover.ageMs >= HANDOVER_TIMEOUT_MS) {
+                expired.add(partitionId);
+            }
+        });
+        for (PartitionId partitionId : expired) {
+            handovers.remove(partitionId);
+            PartitionInfo partition = state.findPartition(partitionId);
+            if (partition != null) {
+                CodeProbes.recordHit("controller.handover_timed_out");
+                PartitionChange change = new PartitionChange(partition);
+                change.setLeader(partition.handoverTarget());
+                writeChange(partitionId, change);
+            }
+        }
+    }
+
+    private TopicConfig getTopicConfig(PartitionId partitionId) {
+        return state.getTopic(partitionId.topicId()).getConfig();
+    }
+}

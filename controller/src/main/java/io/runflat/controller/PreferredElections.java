@@ -1,0 +1,97 @@
+package io.runflat.controller;
+
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Hands leadership back to the preferred replicas, on request or in paced batches. */
+final class PreferredElections {
+    private static final int MAX_HANDOVERS_PER_BROKER = 100;
+
+    /** A broker that returns only briefly gets no leadership. */
+    private static final int REQUIRED_LIVE_INTERVALS = 2;
+
+    private final ControllerConfig config;
+    private final MetadataState state;
+    private final BrokerControl brokers;
+    private final PartitionControl partitions;
+    private long batchAgeMs;
+
+    PreferredElections(
+            ControllerConfig config, MetadataState state, BrokerControl brokers, PartitionControl partitions) {
+        this.config = config;
+        this.state = state;
+        this.brokers = brokers;
+        this.partitions = partitions;
+    }
+
+    void advanceTime(long elapsedMs) {
+        batchAgeMs += elapsedMs;
+        if (config.autoLeaderRebalance() && batchAgeMs >= config.leaderRebalanceIntervalMs()) {
+            batchAgeMs = 0;
+            startBatch();
+        }
+    }
+
+    private void startBatch() {
+        long requiredLiveMs = REQUIRED_LIVE_INTERVALS * config.leaderRebalanceIntervalMs();
+        Map<Integer, Integer> handoverCounts = new HashMap<>();
+        state.forEachPartition((partitionId, partition) -> {
+            int preferred = partition.replicas().getFirst();
+            if (preferred != partition.leader()
+                    && partition.handoverTarget() == NO_BROKER
+                    && partition.targetReplicas().isEmpty()
+                    && isHealthyIsrMember(partition, preferred)
+                    && brokers.getSession(preferred).getLiveMs() >= requiredLiveMs
+                    && handoverCounts.merge(preferred, 1, Integer::sum) <= MAX_HANDOVERS_PER_BROKER) {
+                startHandover(partitionId, partition, preferred);
+            }
+        });
+    }
+
+    ElectLeadersRequest.Result electPreferredLeader(ElectLeadersRequest.Target target, boolean dryRun) {
+        PartitionInfo partition = EpochChecks.requireElectionTarget(state, target);
+        int preferred = partition.replicas().getFirst();
+        if (preferred == partition.leader()) {
+            throw new RefusalException(
+                    ControllerError.ELECTION_NOT_NEEDED, "Preferred replica " + preferred + " leads");
+        }
+        if (!isHealthyIsrMember(partition, preferred)) {
+            throw new RefusalException(
+                    ControllerError.PREFERRED_LEADER_NOT_AVAILABLE,
+                    "Preferred replica " + preferred + " is not a healthy member of the ISR " + partition.isr());
+        }
+        if (!dryRun) {
+            startHandover(target.partitionId(), partition, preferred);
+        }
+        return new ElectLeadersRequest.Result(Outcome.SUCCESS, preferred, false, List.of());
+    }
+
+    boolean haveHandoversEnded(ElectLeadersRequest request) {
+        return request.targets().stream().allMatch(target -> {
+            PartitionInfo partition = state.findPartition(target.partitionId());
+            return partition == null
+                    || partition.handoverTarget() == NO_BROKER
+                    || partition.leaderEpoch() != target.leaderEpoch();
+        });
+    }
+
+    private boolean isHealthyIsrMember(PartitionInfo partition, int brokerId) {
+        return partition.isr().contains(brokerId)
+                && state.getBroker(brokerId).isAdmissible(partition.getDirectoryId(brokerId));
+    }
+
+    private void startHandover(PartitionId partitionId, PartitionInfo partition, int brokerId) {
+        PartitionChange change = new PartitionChange(partition);
+        change.setHandoverTarget(brokerId);
+        partitions.writeChange(partitionId, change);
+    }
+}

@@ -1,0 +1,180 @@
+package io.runflat.controller;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Chooses the brokers and directories of the new partitions of one request.
+ *
+ * <p>The criteria, in order: available brokers, distinct racks, replicas that are all peers in the {@link BrokerRing},
+ * balance within the topic, balance in the cluster, and an even spread of each leader's partitions over its peers.
+ */
+final class ReplicaPlacer {
+    private static final class Node {
+        private final BrokerInfo broker;
+        private final int ringIndex;
+        private final boolean available;
+
+        /** By ring index: how many of this broker's preferred leaderships have that follower, and have it first. */
+        private final int[] followerCounts;
+
+        private final int[] successorCounts;
+        private int leaderCount;
+        private int replicaCount;
+        private int topicLeaderCount;
+        private int topicReplicaCount;
+
+        Node(BrokerInfo broker, int ringIndex, int ringSize) {
+            this.broker = broker;
+            this.ringIndex = ringIndex;
+            this.available = isAvailable(broker);
+            this.followerCounts = new int[ringSize];
+            this.successorCounts = new int[ringSize];
+        }
+    }
+
+    private static final Comparator<Node> LEADER_ORDER = Comparator.<Node, Boolean>comparing(node -> !node.available)
+            .thenComparingInt(node -> node.topicLeaderCount)
+            .thenComparingInt(node -> node.leaderCount)
+            .thenComparingInt(node -> node.replicaCount);
+
+    private final int width;
+    private final BrokerRing ring;
+    private final List<Node> nodes = new ArrayList<>();
+    private final Map<Integer, Node> nodesById = new HashMap<>();
+    private final Map<DirectoryId, Integer> directoryReplicaCounts = new HashMap<>();
+    private final Map<Integer, boolean[][]> peersByReplicationFactor = new HashMap<>();
+
+    ReplicaPlacer(MetadataState state, int width) {
+        this.width = width;
+        this.ring = new BrokerRing(state.getBrokers());
+        for (BrokerInfo broker : ring.getBrokers()) {
+            Node node = new Node(broker, nodes.size(), ring.getBrokers().size());
+            nodes.add(node);
+            nodesById.put(broker.id(), node);
+        }
+        state.forEachPartition((_, partition) -> countPartition(partition));
+    }
+
+    static boolean isAvailable(BrokerInfo broker) {
+        return broker.directories().stream().anyMatch(directory -> broker.isAdmissible(directory.id()));
+    }
+
+    private void countPartition(PartitionInfo partition) {
+        Node leader = getNode(partition.replicas().getFirst());
+        leader.leaderCount++;
+        for (int index = 0; index < partition.replicas().size(); index++) {
+            Node node = getNode(partition.replicas().get(index));
+            node.replicaCount++;
+            leader.followerCounts[node.ringIndex] += index > 0 ? 1 : 0;
+            leader.successorCounts[node.ringIndex] += index == 1 ? 1 : 0;
+            directoryReplicaCounts.merge(partition.directories().get(index), 1, Integer::sum);
+        }
+    }
+
+    /** Returns the replicas of {@code count} partitions for a topic that already has {@code existing}. */
+    List<List<Integer>> placeReplicas(List<PartitionInfo> existing, int count, int replicationFactor) {
+        for (Node node : nodes) {
+            node.topicLeaderCount = 0;
+            node.topicReplicaCount = 0;
+        }
+        for (PartitionInfo partition : existing) {
+            getNode(partition.replicas().getFirst()).topicLeaderCount++;
+            partition.replicas().forEach(brokerId -> getNode(brokerId).topicReplicaCount++);
+        }
+        // All leaders come first, so that the choice of followers can compensate for them.
+        List<Node> leaders = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            Node leader = Collections.min(nodes, LEADER_ORDER);
+            leader.leaderCount++;
+            leader.topicLeaderCount++;
+            countReplica(leader);
+            leaders.add(leader);
+        }
+        boolean[][] peers =
+                peersByReplicationFactor.computeIfAbsent(replicationFactor, factor -> ring.computePeers(width, factor));
+        return leaders.stream()
+                .map(leader -> addFollowers(leader, replicationFactor, peers))
+                .toList();
+    }
+
+    private List<Integer> addFollowers(Node leader, int replicationFactor, boolean[][] peers) {
+        List<Node> chosen = new ArrayList<>(List.of(leader));
+        while (chosen.size() < replicationFactor) {
+            Node follower = selectFollower(chosen, peers);
+            countReplica(follower);
+            leader.followerCounts[follower.ringIndex]++;
+            chosen.add(follower);
+        }
+        if (replicationFactor > 1) {
+            // The second replica takes over when the leader fails.
+            chosen.subList(1, replicationFactor)
+                    .sort(Comparator.comparingInt(node -> leader.successorCounts[node.ringIndex]));
+            leader.successorCounts[chosen.get(1).ringIndex]++;
+        }
+        return chosen.stream().map(node -> node.broker.id()).toList();
+    }
+
+    private Node selectFollower(List<Node> chosen, boolean[][] peers) {
+        List<Node> candidates = new ArrayList<>();
+        int lowestPenalty = Integer.MAX_VALUE;
+        for (Node node : nodes) {
+            int penalty = computePenalty(node, chosen, peers);
+            if (penalty < lowestPenalty) {
+                lowestPenalty = penalty;
+                candidates.clear();
+            }
+            if (penalty == lowestPenalty) {
+                candidates.add(node);
+            }
+        }
+        int[] followerCounts = chosen.getFirst().followerCounts;
+        return Collections.min(
+                candidates,
+                Comparator.<Node>comparingInt(node -> node.topicReplicaCount)
+                        .thenComparingInt(node -> node.replicaCount)
+                        .thenComparingInt(node -> followerCounts[node.ringIndex]));
+    }
+
+    /** One byte for each constraint, the most important highest. */
+    private int computePenalty(Node node, List<Node> chosen, boolean[][] peers) {
+        int penalty = node.available ? 0 : 1 << 16;
+        for (Node other : chosen) {
+            if (other.ringIndex == node.ringIndex) {
+                return Integer.MAX_VALUE;
+            }
+            penalty += ring.haveSameRack(other.ringIndex, node.ringIndex) ? 1 << 8 : 0;
+            penalty += peers[other.ringIndex][node.ringIndex] ? 0 : 1;
+        }
+        return penalty;
+    }
+
+    private static void countReplica(Node node) {
+        node.replicaCount++;
+        node.topicReplicaCount++;
+    }
+
+    /** Returns the healthiest directory of the broker, and among those the one with the fewest replicas. */
+    DirectoryId assignDirectory(int brokerId) {
+        DirectoryId directoryId = Collections.min(
+                        getNode(brokerId).broker.directories(),
+                        Comparator.comparing(BrokerInfo.Directory::health)
+                                .thenComparingInt(directory -> directoryReplicaCounts.getOrDefault(directory.id(), 0)))
+                .id();
+        directoryReplicaCounts.merge(directoryId, 1, Integer::sum);
+        return directoryId;
+    }
+
+    private Node getNode(int brokerId) {
+        return Objects.requireNonNull(nodesById.get(brokerId), "Broker is not registered");
+    }
+}

@@ -1,0 +1,120 @@
+package io.runflat.controller.client;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.EventLoop;
+import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.storage.DataDirectory;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The data directories of a broker, as the control loop sees them. No method waits for a disk. */
+final class BrokerDirectories {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerDirectories.class);
+
+    private final List<DataDirectory> directories;
+    private final EventLoop loop;
+    private final Set<DataDirectory> failedOperations = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    BrokerDirectories(List<DataDirectory> directories, EventLoop loop) {
+        this.directories = List.copyOf(directories);
+        this.loop = loop;
+    }
+
+    /** Leaves out a directory whose ID could not be read. */
+    List<DirectoryStatus> getStatuses() {
+        return directories.stream()
+                .filter(directory -> !directory.getId().equals(DirectoryId.NONE))
+                .map(directory ->
+                        new DirectoryStatus(directory.getId(), getHealth(directory), directory.getDurableSequence()))
+                .toList();
+    }
+
+    List<DirectoryHealth> getHealths() {
+        return directories.stream().map(this::getHealth).toList();
+    }
+
+    boolean haveAllFailed() {
+        return getUsableDirectories().isEmpty();
+    }
+
+    /** Returns the formation ID of the first directory that has one. */
+    long getFormationId() {
+        DataDirectory directory = findDirectoryOfOtherFormation(DataDirectory.NO_FORMATION_ID);
+        return directory == null ? DataDirectory.NO_FORMATION_ID : directory.getFormationId();
+    }
+
+    @Nullable
+    DataDirectory findDirectoryOfOtherFormation(long formationId) {
+        return directories.stream()
+                .filter(directory -> directory.getFormationId() != DataDirectory.NO_FORMATION_ID
+                        && directory.getFormationId() != formationId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    long getMetadataVersion() {
+        return directories.stream()
+                .mapToLong(DataDirectory::getMetadataVersion)
+                .max()
+                .orElse(0);
+    }
+
+    void recordMetadataVersion(long version) {
+        getUsableDirectories().forEach(directory -> directory.recordMetadataVersion(version));
+    }
+
+    void replaceIds(List<DirectoryId> directoryIds, Runnable onFinished) {
+        List<DataDirectory> selected = getUsableDirectories().stream()
+                .filter(directory -> directoryIds.contains(directory.getId()))
+                .toList();
+        for (DataDirectory directory : selected) {
+            LOG.warn(
+                    "Directory {} is an older copy; it gets a new ID and its replicas must catch up",
+                    directory.getPath());
+        }
+        runOnEach(selected, DataDirectory::replaceId, onFinished);
+    }
+
+    void startAll(long formationId, Runnable onFinished) {
+        runOnEach(getUsableDirectories(), directory -> directory.start(formationId), onFinished);
+    }
+
+    /** A directory whose operation fails counts as failed from then on. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callbacks only submit tasks.
+    private void runOnEach(
+            List<DataDirectory> selected,
+            Function<DataDirectory, CompletableFuture<Void>> operation,
+            Runnable onFinished) {
+        Runnable countDown = new Countdown(selected.size() + 1, onFinished);
+        for (DataDirectory directory : selected) {
+            operation
+                    .apply(directory)
+                    .whenComplete((_, failure) -> loop.execute(() -> {
+                        if (failure != null) {
+                            LOG.error("Directory {} failed during start-up", directory.getPath(), failure);
+                            failedOperations.add(directory);
+                        }
+                        countDown.run();
+                    }));
+        }
+        countDown.run();
+    }
+
+    private List<DataDirectory> getUsableDirectories() {
+        return directories.stream()
+                .filter(directory -> getHealth(directory) != DirectoryHealth.FAILED)
+                .toList();
+    }
+
+    private DirectoryHealth getHealth(DataDirectory directory) {
+        return failedOperations.contains(directory) ? DirectoryHealth.FAILED : directory.getHealth();
+    }
+}

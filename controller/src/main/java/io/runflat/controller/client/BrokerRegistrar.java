@@ -1,0 +1,107 @@
+package io.runflat.controller.client;
+
+import static io.runflat.controller.protocol.RegisterBrokerRequest.NO_EPOCH;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.metadata.BrokerInfo;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** Registers this process, retrying until it succeeds or cannot succeed. Belongs to the control loop. */
+final class BrokerRegistrar {
+    private static final long REQUEST_TIMEOUT_MS = 5_000;
+    private static final long RETRY_DELAY_MS = 50;
+
+    /** Enough retries to outlast the longest session of a predecessor that ended without closing its connections. */
+    private static final int MAX_DUPLICATE_REFUSALS = 300;
+
+    private final BrokerIdentity identity;
+    private final EventLoop loop;
+    private final ControllerChannel channel;
+    private final BrokerDirectories directories;
+    private final CommittedMetadata metadata;
+    private final RandomGenerator random;
+    private final LongConsumer onRegistered;
+    private final Consumer<String> onFatalError;
+    private long incarnationId;
+    private int duplicateRefusalCount;
+    private boolean closed;
+
+    BrokerRegistrar(
+            BrokerIdentity identity,
+            EventLoop loop,
+            ControllerChannel channel,
+            BrokerDirectories directories,
+            CommittedMetadata metadata,
+            RandomGenerator random,
+            LongConsumer onRegistered,
+            Consumer<String> onFatalError) {
+        this.identity = identity;
+        this.loop = loop;
+        this.channel = channel;
+        this.directories = directories;
+        this.metadata = metadata;
+        this.random = random;
+        this.onRegistered = onRegistered;
+        this.onFatalError = onFatalError;
+        this.incarnationId = random.nextLong();
+    }
+
+    long getIncarnationId() {
+        return incarnationId;
+    }
+
+    /** Call once the first metadata has arrived. */
+    void sendRegistration() {
+        if (closed) {
+            return;
+        }
+        if (directories.haveAllFailed()) {
+            onFatalError.accept("Every directory of log.dirs has failed");
+            return;
+        }
+        BrokerInfo previous = metadata.getState().findBroker(identity.brokerId());
+        RegisterBrokerRequest request = new RegisterBrokerRequest(
+                identity.brokerId(),
+                incarnationId,
+                previous == null ? NO_EPOCH : previous.epoch(),
+                identity.rack(),
+                identity.listeners(),
+                identity.internalEndpoint(),
+                identity.shardCount(),
+                directories.getStatuses());
+        channel.send(request, REQUEST_TIMEOUT_MS, loop, this::handleResponse);
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void handleResponse(RegisterBrokerRequest.Response response) {
+        if (closed) {
+            return;
+        }
+        switch (response.error()) {
+            case NONE -> onRegistered.accept(response.brokerEpoch());
+            case DIRECTORY_ROLLED_BACK -> {
+                // An earlier attempt with the old directory IDs may still succeed, and must not pass for this one.
+                incarnationId = random.nextLong();
+                directories.replaceIds(response.rolledBackDirectories(), this::sendRegistration);
+            }
+            case DUPLICATE_BROKER_REGISTRATION -> {
+                if (++duplicateRefusalCount < MAX_DUPLICATE_REFUSALS) {
+                    loop.scheduleMs(RETRY_DELAY_MS, this::sendRegistration);
+                } else {
+                    onFatalError.accept("Another running broker has node.id=" + identity.brokerId());
+                }
+            }
+            case INVALID_REQUEST ->
+                onFatalError.accept("The controller refused node.id=" + identity.brokerId() + " with directories "
+                        + directories.getStatuses() + "; an entry of log.dirs must not be a copy of another");
+            default -> loop.scheduleMs(RETRY_DELAY_MS, this::sendRegistration);
+        }
+    }
+}

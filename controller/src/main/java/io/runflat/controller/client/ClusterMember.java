@@ -1,0 +1,33 @@
+package io.runflat.controller.client;
+
+import io.runflat.controller.protocol.ClientMessage;
+import io.runflat.controller.protocol.ControllerMessage;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.controller.protocol.Heartbeat;
+import org.jspecify.annotations.Nullable;
+
+/** What a broker adds to a {@link ControllerClient}. The defaults describe a tool that only sends requests. */
+interface ClusterMember {
+    default Heartbeat createHeartbeat() {
+        return new Heartbeat(0, 0, null);
+    }
+
+    /** Called for each status of a controller that leads the log. Returns whether that controller may be used. */
+    default boolean acceptController(int nodeId, ControllerStatus status) {
+        return true;
+    }
+
+    /** Returns the highest metadata version that this process or one of its directories has seen. */
+    default long getKnownVersion() {
+        return 0;
+    }
+
+    default ClientMessage.@Nullable Subscription createSubscription() {
+        return null;
+    }
+
+    default void onMetadataUpdate(ControllerMessage.MetadataUpdate update) {}
+
+    /** Called every {@link ControllerLink#TICK_MS}. */
+    default void onTick() {}
+}

@@ -1,0 +1,214 @@
+package io.runflat.controller.client;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
+import io.runflat.controller.protocol.ClientMessage;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerMessage;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.transport.Transport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a request connection to the active controller. A request waits while there is none, and is resent only after
+ * {@code NOT_CONTROLLER}. The public methods are thread-safe; all state belongs to one event loop.
+ */
+public final class ControllerClient implements ControllerChannel {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
+    private static final long PING_INTERVAL_MS = 500;
+    private static final int MAX_PENDING_CALLS = 10_000;
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final ClusterMember member;
+    private final ControllerLocator locator;
+    private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+    private @Nullable ControllerLink link;
+    private @Nullable ScheduledTask tickTask;
+    private long nextCorrelationId;
+    private long pingAgeMs;
+    private boolean closed;
+
+    /** Creates a client for a process that is not a broker. */
+    public ControllerClient(SortedMap<Integer, Endpoint> controllers, EventLoop loop, Transport transport) {
+        this(controllers, loop, transport, new ClusterMember() {});
+    }
+
+    ControllerClient(
+            SortedMap<Integer, Endpoint> controllers, EventLoop loop, Transport transport, ClusterMember member) {
+        this.loop = loop;
+        this.transport = transport;
+        this.member = member;
+        this.locator = new ControllerLocator(controllers, loop, transport, member, this::switchController);
+    }
+
+    public void start() {
+        loop.execute(() -> {
+            if (!closed) {
+                tickTask = loop.schedulePeriodic(ControllerLink.TICK_MS, this::handleTick);
+                locator.start();
+            }
+        });
+    }
+
+    /** Pending and later requests fail with {@code TIMED_OUT}. */
+    public void close() {
+        loop.execute(() -> {
+            closed = true;
+            if (tickTask != null) {
+                tickTask.cancel();
+            }
+            locator.close();
+            List.copyOf(calls.values()).forEach(call -> call.fail(ControllerError.TIMED_OUT));
+        });
+    }
+
+    /** Returns -1 while no controller is known to be active. */
+    public int getActiveControllerId() {
+        return locator.getActiveControllerId();
+    }
+
+    @Override
+    public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+        loop.execute(() -> {
+            Call<R> call = new Call<>(request, response -> callbackLoop.execute(() -> callback.accept(response)));
+            if (closed || calls.size() >= MAX_PENDING_CALLS) {
+                call.fail(closed ? ControllerError.TIMED_OUT : ControllerError.THROTTLING_QUOTA_EXCEEDED);
+                return;
+            }
+            calls.put(call.correlationId, call);
+            call.timeout = loop.scheduleMs(timeoutMs, () -> call.fail(ControllerError.TIMED_OUT));
+            sendCall(call);
+        });
+    }
+
+    /** Call on the loop. */
+    void scheduleExtraHeartbeat() {
+        locator.scheduleExtraHeartbeat();
+    }
+
+    private void handleTick() {
+        member.onTick();
+        locator.handleTick();
+        if (link != null) {
+            pingAgeMs += ControllerLink.TICK_MS;
+            if (pingAgeMs >= PING_INTERVAL_MS) {
+                pingAgeMs = 0;
+                link.sendMessage(ClientMessage.CODEC, new ClientMessage.Ping());
+            }
+            link.handleTick();
+        }
+        calls.values().forEach(this::sendCall);
+    }
+
+    private void switchController() {
+        if (link != null) {
+            link.disconnect();
+            link = null;
+        }
+        ControllerLocator.Selection selection = locator.getSelection();
+        if (selection != null) {
+            LOG.info("Controller {} at {} is active", selection.nodeId(), selection.endpoint());
+            link = new ControllerLink(
+                    transport, loop, selection.endpoint(), ControllerServices.REQUESTS, new LinkListener());
+            link.connect();
+        }
+    }
+
+    private void sendCall(Call<?> call) {
+        ControllerLocator.Selection selection = locator.getSelection();
+        if (!call.inFlight && selection != null && link != null && link.isWritable()) {
+            call.inFlight = true;
+            link.sendMessage(
+                    ClientMessage.CODEC,
+                    new ClientMessage.Request(
+                            call.correlationId, selection.formationId(), member.getKnownVersion(), call.request));
+        }
+    }
+
+    private void handleFailure(Call<?> call, ControllerError error) {
+        if (error == ControllerError.NOT_CONTROLLER) {
+            call.inFlight = false;
+        } else {
+            call.fail(error);
+        }
+    }
+
+    private final class LinkListener implements ControllerLink.Listener {
+        @Override
+        public void onConnected() {
+            ClientMessage.Subscription subscription = member.createSubscription();
+            if (subscription != null && link != null) {
+                link.sendMessage(ClientMessage.CODEC, subscription);
+            }
+            calls.values().forEach(ControllerClient.this::sendCall);
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) {
+            switch (ControllerMessage.CODEC.decode(message)) {
+                case ControllerMessage.Response response ->
+                    withCall(response.correlationId(), call -> call.decodeResponse(response.body()));
+                case ControllerMessage.Failure failure ->
+                    withCall(failure.correlationId(), call -> handleFailure(call, failure.error()));
+                case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(update);
+                case ControllerMessage.Pong _ -> {}
+            }
+        }
+
+        /** Does nothing if the call has timed out. */
+        private void withCall(long correlationId, Consumer<Call<?>> action) {
+            Call<?> call = calls.get(correlationId);
+            if (call != null) {
+                action.accept(call);
+            }
+        }
+
+        @Override
+        public void onDisconnected() {
+            calls.values().stream()
+                    .filter(call -> call.inFlight)
+                    .toList()
+                    .forEach(call -> call.fail(ControllerError.TIMED_OUT));
+        }
+    }
+
+    private final class Call<R> {
+        private final long correlationId = nextCorrelationId++;
+        private final ControllerRequest<R> request;
+        private final Consumer<R> callback;
+        private @Nullable ScheduledTask timeout;
+        private boolean inFlight;
+
+        Call(ControllerRequest<R> request, Consumer<R> callback) {
+            this.request = request;
+            this.callback = callback;
+        }
+
+        void decodeResponse(byte[] body) {
+            complete(ControllerServices.getResponseCodec(request).decode(body));
+        }
+
+        void fail(ControllerError error) {
+            complete(request.createErrorResponse(error));
+        }
+
+        private void complete(R response) {
+            calls.remove(correlationId);
+            if (timeout != null) {
+                timeout.cancel();
+            }
+            callback.accept(response);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.runflat.controller.client;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends heartbeats to every controller and selects the active one with the highest term. A new leader announces itself
+ * on its existing connections, so a paused or partitioned predecessor delays nothing beyond the election.
+ */
+final class ControllerLocator {
+    private static final long HEARTBEAT_INTERVAL_MS = 200;
+    private static final long MIN_HEARTBEAT_INTERVAL_MS = 20;
+
+    /** {@code nodeId} leads the formation {@code formationId}. */
+    record Selection(int nodeId, long formationId, Endpoint endpoint) {}
+
+    private final EventLoop loop;
+    private final ClusterMember member;
+    private final Runnable onSelectionChanged;
+    private final List<Voter> voters = new ArrayList<>();
+    private @Nullable Voter active;
+    private volatile @Nullable Selection selection;
+    private long heartbeatAgeMs;
+    private long nextExtraHeartbeatMs;
+    private boolean extraHeartbeatScheduled;
+
+    ControllerLocator(
+            SortedMap<Integer, Endpoint> controllers,
+            EventLoop loop,
+            Transport transport,
+            ClusterMember member,
+            Runnable onSelectionChanged) {
+        this.loop = loop;
+        this.member = member;
+        this.onSelectionChanged = onSelectionChanged;
+        this.nextExtraHeartbeatMs = loop.getClock().getMonotonicMs();
+        controllers.forEach((nodeId, endpoint) -> voters.add(new Voter(nodeId, endpoint, transport)));
+    }
+
+    void start() {
+        voters.forEach(voter -> voter.link.connect());
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    Selection getSelection() {
+        return selection;
+    }
+
+    /** Thread-safe. */
+    int getActiveControllerId() {
+        Selection current = selection;
+        return current == null ? MetadataLog.NO_LEADER : current.nodeId();
+    }
+
+    void handleTick() {
+        voters.forEach(voter -> voter.link.handleTick());
+        heartbeatAgeMs += ControllerLink.TICK_MS;
+        if (heartbeatAgeMs >= HEARTBEAT_INTERVAL_MS) {
+            heartbeatAgeMs = 0;
+            voters.forEach(Voter::sendHeartbeat);
+        }
+    }
+
+    /** Reports a change to the active controller ahead of the next periodic heartbeat, at a bounded rate. */
+    void scheduleExtraHeartbeat() {
+        if (extraHeartbeatScheduled) {
+            return;
+        }
+        extraHeartbeatScheduled = true;
+        loop.scheduleMs(Math.max(0, nextExtraHeartbeatMs - loop.getClock().getMonotonicMs()), () -> {
+            extraHeartbeatScheduled = false;
+            nextExtraHeartbeatMs = loop.getClock().getMonotonicMs() + MIN_HEARTBEAT_INTERVAL_MS;
+            if (active != null) {
+                active.sendHeartbeat();
+            }
+        });
+    }
+
+    void close() {
+        voters.forEach(voter -> voter.activeStatus = null);
+        voters.forEach(voter -> voter.link.disconnect());
+    }
+
+    private void selectController() {
+        Selection best = null;
+        long bestTerm = -1;
+        active = null;
+        for (Voter voter : voters) {
+            ControllerStatus status = voter.activeStatus;
+            if (status != null && status.term() > bestTerm) {
+                bestTerm = status.term();
+                best = new Selection(voter.nodeId, status.formationId(), voter.endpoint);
+                active = voter;
+            }
+        }
+        if (!Objects.equals(best, selection)) {
+            selection = best;
+            scheduleExtraHeartbeat();
+            onSelectionChanged.run();
+        }
+    }
+
+    private final class Voter implements ControllerLink.Listener {
+        private final int nodeId;
+        private final Endpoint endpoint;
+        private final ControllerLink link;
+
+        /** Present while this controller claims to be active and is acceptable. */
+        private @Nullable ControllerStatus activeStatus;
+
+        Voter(int nodeId, Endpoint endpoint, Transport transport) {
+            this.nodeId = nodeId;
+            this.endpoint = endpoint;
+            this.link = new ControllerLink(transport, loop, endpoint, ControllerServices.HEARTBEATS, this);
+        }
+
+        void sendHeartbeat() {
+            if (link.isWritable()) {
+                link.sendMessage(Heartbeat.CODEC, member.createHeartbeat());
+            }
+        }
+
+        @Override
+        public void onConnected() {
+            sendHeartbeat();
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) {
+            ControllerStatus status = ControllerStatus.CODEC.decode(message);
+            boolean accepted =
+                    status.role() != ControllerStatus.Role.STANDBY && member.acceptController(nodeId, status);
+            activeStatus = accepted && status.role() == ControllerStatus.Role.ACTIVE ? status : null;
+            selectController();
+        }
+
+        @Override
+        public void onDisconnected() {
+            activeStatus = null;
+            selectController();
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.runflat.controller.protocol;
+
+import io.runflat.common.codec.MessageCodec;
+import io.runflat.common.codec.WireTag;
+import io.runflat.controller.log.MetadataLog;
+import java.util.List;
+
+/** A message from the request service of a controller. */
+public sealed interface ControllerMessage {
+    MessageCodec<ControllerMessage> CODEC = MessageCodec.create(ControllerMessage.class);
+
+    /** {@code body} is the encoded response. */
+    @WireTag(1)
+    record Response(long correlationId, byte[] body) implements ControllerMessage {}
+
+    /** The request as a whole was refused, or its outcome is unknown. */
+    @WireTag(2)
+    record Failure(long correlationId, ControllerError error) implements ControllerMessage {}
+
+    /** Continues a subscription without a gap. */
+    @WireTag(3)
+    record MetadataUpdate(List<LogItem> items) implements ControllerMessage {}
+
+    @WireTag(4)
+    record Pong() implements ControllerMessage {}
+
+    /** An entry or a snapshot of the metadata log that produces {@code version}. */
+    record LogItem(MetadataLog.Position position, long version, boolean snapshot, byte[] bytes) {}
+}

@@ -1,0 +1,30 @@
+package io.runflat.controller.protocol;
+
+import io.runflat.common.codec.MessageCodec;
+import io.runflat.controller.log.MetadataLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sent to every controller, active or not. Never written to the log.
+ *
+ * @param formationId the formation that the sender belongs to, or 0
+ * @param knownVersion the highest metadata version that the sender or one of its directories has seen
+ * @param broker present once the sender is a registered broker
+ */
+public record Heartbeat(
+        long formationId, long knownVersion, @Nullable BrokerStatus broker) {
+    public static final MessageCodec<Heartbeat> CODEC = MessageCodec.create(Heartbeat.class);
+
+    /**
+     * @param position the last entry of the metadata log that the broker has received
+     * @param appliedVersion the last image that is in effect, or 0 while the broker starts
+     */
+    public record BrokerStatus(
+            int brokerId,
+            long brokerEpoch,
+            MetadataLog.Position position,
+            long appliedVersion,
+            boolean shuttingDown,
+            List<DirectoryStatus> directories) {}
+}

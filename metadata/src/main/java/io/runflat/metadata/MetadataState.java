@@ -1,0 +1,205 @@
+package io.runflat.metadata;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The result of applying a sequence of records. Owned by one thread, which shares it as {@link ClusterImage}s. */
+public final class MetadataState {
+    public static final long NO_FORMATION_ID = 0;
+
+    private final SortedMap<Integer, MetadataRecord.Broker> brokers = new TreeMap<>();
+    private final SortedMap<TopicId, TopicState> topics = new TreeMap<>();
+    private final Map<String, TopicState> topicsByName = new HashMap<>();
+    private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
+    private int partitionCount;
+    private int initialLeaderEpoch;
+    private long nextProducerId;
+
+    private ClusterImage lastImage = ClusterImage.EMPTY;
+    private final Set<TopicId> topicsChangedSinceImage = new LinkedHashSet<>();
+
+    public static MetadataState create(List<MetadataRecord> records) {
+        MetadataState state = new MetadataState();
+        records.forEach(state::applyRecord);
+        return state;
+    }
+
+    public void applyRecord(MetadataRecord record) {
+        switch (record) {
+            case MetadataRecord.Formation newFormation -> formation = newFormation;
+            case MetadataRecord.Broker broker -> brokers.put(broker.info().id(), broker);
+            case MetadataRecord.Topic topic -> putTopic(topic);
+            case MetadataRecord.Partition partition -> putPartition(partition);
+            case MetadataRecord.TopicRemoval removal -> removeTopic(removal.id());
+            case MetadataRecord.InitialLeaderEpoch epoch -> initialLeaderEpoch = epoch.leaderEpoch();
+            case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
+        }
+    }
+
+    private void putTopic(MetadataRecord.Topic record) {
+        TopicState topic =
+                topics.computeIfAbsent(record.id(), id -> new TopicState(id, record.name(), record.config()));
+        topic.setConfig(record.config());
+        topicsByName.put(topic.getName(), topic);
+        topicsChangedSinceImage.add(topic.getId());
+    }
+
+    private void putPartition(MetadataRecord.Partition record) {
+        TopicState topic = getTopic(record.id().topicId());
+        if (record.id().index() == topic.getPartitions().size()) {
+            partitionCount++;
+        }
+        topic.setPartition(record.id().index(), record.info());
+        topicsChangedSinceImage.add(topic.getId());
+    }
+
+    private void removeTopic(TopicId topicId) {
+        TopicState topic = getTopic(topicId);
+        topics.remove(topicId);
+        topicsByName.remove(topic.getName());
+        partitionCount -= topic.getPartitions().size();
+        if (lastImage.topics().containsKey(topicId)) {
+            topicsChangedSinceImage.add(topicId);
+        } else {
+            topicsChangedSinceImage.remove(topicId);
+        }
+    }
+
+    /** Returns the records from which {@link #create} rebuilds this state. */
+    public List<MetadataRecord> createRecords() {
+        List<MetadataRecord> records = new ArrayList<>(partitionCount + topics.size() + brokers.size() + 3);
+        records.add(formation);
+        records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
+        records.add(new MetadataRecord.NextProducerId(nextProducerId));
+        records.addAll(brokers.values());
+        for (TopicState topic : topics.values()) {
+            records.add(new MetadataRecord.Topic(topic.getId(), topic.getName(), topic.getConfig()));
+        }
+        forEachPartition((id, partition) -> records.add(new MetadataRecord.Partition(id, partition)));
+        return records;
+    }
+
+    /** Shares with the previous image every topic that did not change, and the topic maps if none did. */
+    public ClusterImage createImage(long version) {
+        SortedMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
+        brokers.forEach((id, broker) -> brokerInfos.put(id, broker.info()));
+        SortedMap<TopicId, TopicInfo> byId = lastImage.topics();
+        SortedMap<String, TopicInfo> byName = lastImage.topicsByName();
+        if (!topicsChangedSinceImage.isEmpty()) {
+            byId = new TreeMap<>(byId);
+            byName = new TreeMap<>(byName);
+            copyChangedTopics(byId, byName);
+        }
+        lastImage = new ClusterImage(
+                getFormationId(),
+                version,
+                Collections.unmodifiableSortedMap(brokerInfos),
+                Collections.unmodifiableSortedMap(byId),
+                Collections.unmodifiableSortedMap(byName));
+        return lastImage;
+    }
+
+    private void copyChangedTopics(SortedMap<TopicId, TopicInfo> byId, SortedMap<String, TopicInfo> byName) {
+        for (TopicId topicId : topicsChangedSinceImage) {
+            TopicInfo previous = byId.remove(topicId);
+            if (previous != null) {
+                byName.remove(previous.name(), previous);
+            }
+            TopicState topic = topics.get(topicId);
+            if (topic != null) {
+                byId.put(topicId, topic.getInfo());
+                byName.put(topic.getName(), topic.getInfo());
+            }
+        }
+        topicsChangedSinceImage.clear();
+    }
+
+    public long getFormationId() {
+        return formation.formationId();
+    }
+
+    public String getClusterId() {
+        return formation.clusterId();
+    }
+
+    public int getInitialLeaderEpoch() {
+        return initialLeaderEpoch;
+    }
+
+    public long getNextProducerId() {
+        return nextProducerId;
+    }
+
+    public int getPartitionCount() {
+        return partitionCount;
+    }
+
+    /** Returns a copy in ascending order of ID. */
+    public List<BrokerInfo> getBrokers() {
+        return brokers.values().stream().map(MetadataRecord.Broker::info).toList();
+    }
+
+    public MetadataRecord.@Nullable Broker findRegistration(int brokerId) {
+        return brokers.get(brokerId);
+    }
+
+    public MetadataRecord.Broker getRegistration(int brokerId) {
+        return Objects.requireNonNull(brokers.get(brokerId), "Broker is not registered");
+    }
+
+    public @Nullable BrokerInfo findBroker(int brokerId) {
+        MetadataRecord.Broker broker = brokers.get(brokerId);
+        return broker == null ? null : broker.info();
+    }
+
+    public BrokerInfo getBroker(int brokerId) {
+        return getRegistration(brokerId).info();
+    }
+
+    public Collection<TopicState> getTopics() {
+        return Collections.unmodifiableCollection(topics.values());
+    }
+
+    public @Nullable TopicState findTopic(TopicId topicId) {
+        return topics.get(topicId);
+    }
+
+    public @Nullable TopicState findTopic(String name) {
+        return topicsByName.get(name);
+    }
+
+    public TopicState getTopic(TopicId topicId) {
+        return Objects.requireNonNull(topics.get(topicId), "Topic does not exist");
+    }
+
+    public @Nullable PartitionInfo findPartition(PartitionId partitionId) {
+        TopicState topic = topics.get(partitionId.topicId());
+        int index = partitionId.index();
+        return topic == null || index < 0 || index >= topic.getPartitions().size()
+                ? null
+                : topic.getPartitions().get(index);
+    }
+
+    /** Visits the partitions in ascending order of ID. {@code visitor} may replace the visited partition. */
+    public void forEachPartition(BiConsumer<PartitionId, PartitionInfo> visitor) {
+        for (TopicState topic : topics.values()) {
+            List<PartitionInfo> partitions = topic.getPartitions();
+            for (int index = 0; index < partitions.size(); index++) {
+                visitor.accept(new PartitionId(topic.getId(), index), partitions.get(index));
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.runflat.metadata;
+
+import io.runflat.common.TopicId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The current state of a topic. Only its {@link MetadataState} changes it. */
+public final class TopicState {
+    private final TopicId id;
+    private final String name;
+    private final List<PartitionInfo> partitions = new ArrayList<>();
+    private TopicConfig config;
+    private @Nullable TopicInfo cachedInfo;
+
+    TopicState(TopicId id, String name, TopicConfig config) {
+        this.id = id;
+        this.name = name;
+        this.config = config;
+    }
+
+    public TopicId getId() {
+        return id;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public TopicConfig getConfig() {
+        return config;
+    }
+
+    /** Returns a view that follows later changes. */
+    public List<PartitionInfo> getPartitions() {
+        return Collections.unmodifiableList(partitions);
+    }
+
+    void setConfig(TopicConfig config) {
+        this.config = config;
+        cachedInfo = null;
+    }
+
+    void setPartition(int index, PartitionInfo partition) {
+        if (index == partitions.size()) {
+            partitions.add(partition);
+        } else {
+            partitions.set(index, partition);
+        }
+        cachedInfo = null;
+    }
+
+    TopicInfo getInfo() {
+        if (cachedInfo == null) {
+            cachedInfo = new TopicInfo(id, name, config, List.copyOf(partitions));
+        }
+        return cachedInfo;
+    }
+}
