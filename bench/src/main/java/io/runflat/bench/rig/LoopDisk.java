@@ -4,6 +4,7 @@ import static io.runflat.bench.SystemCommands.runCommand;
 
 import io.runflat.bench.BenchException;
 import io.runflat.bench.LocalFiles;
+import io.runflat.bench.Units;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -31,7 +32,7 @@ final class LoopDisk {
     static LoopDisk createDisk(Path mountPoint, long sizeBytes, Cleanup cleanup) {
         Path image = LocalFiles.createDirectories(mountPoint).resolveSibling("disk.img");
         cleanup.addAction(() -> LocalFiles.deleteTree(image));
-        runCommand("fallocate", "--length", sizeBytes, image);
+        runCommand("fallocate", "--length", Math.ceilDiv(sizeBytes, Units.MIB) * Units.MIB, image);
         // Lazy initialization would write during the run, and a discard would deallocate the image.
         runCommand(
                 "mkfs.ext4",
@@ -46,9 +47,7 @@ final class LoopDisk {
                 "lazy_itable_init=0,lazy_journal_init=0,nodiscard",
                 image);
         LoopDisk disk = cleanup.acquireResource(
-                () -> new LoopDisk(
-                        runCommand("losetup", "--find", "--show", "--direct-io=on", image), image, mountPoint),
-                LoopDisk::detachDisk);
+                () -> new LoopDisk(attachImage(image), image, mountPoint), LoopDisk::detachDisk);
         disk.mountDisk();
         return disk;
     }
@@ -122,6 +121,14 @@ final class LoopDisk {
     /** Returns {@code major:minor}. */
     String readDeviceNumber() {
         return readAttribute("dev");
+    }
+
+    /** Returns the device, which follows any warnings in the output. */
+    private static String attachImage(Path image) {
+        return runCommand("losetup", "--find", "--show", "--direct-io=on", image)
+                .lines()
+                .toList()
+                .getLast();
     }
 
     private synchronized void mountDisk() {
