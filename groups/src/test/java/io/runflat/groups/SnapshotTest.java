@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupError;
@@ -124,6 +125,22 @@ class SnapshotTest {
         cluster.moveCoordinator(1);
         assertThat(log.startOffset).isEqualTo(1);
         assertThat(log.batches).hasSize(batchCount);
+    }
+
+    @Test
+    void ignoresSnapshotWithMissingChunk() {
+        log.trimError = PartitionError.NOT_LEADER_OR_FOLLOWER;
+        startLargeSnapshot();
+        log.resumeCommits();
+        cluster.runForMs(100);
+        ByteBuf repeatedCommit = log.batches.getFirst().copy();
+        RecordBatches.setPosition(repeatedCommit, 0, 0, 2);
+        log.batches.set(2, repeatedCommit);
+        log.trimError = PartitionError.NONE;
+
+        moveToNewBroker();
+        cluster.scheduler.runUntil(() -> log.startOffset > 0, 1_000);
+        assertThat(log.startOffset).as("offset of a second snapshot").isGreaterThan(1);
     }
 
     @Test
