@@ -32,7 +32,10 @@ public interface MetadataLog {
      */
     void append(long term, byte[] entry);
 
-    /** Reports the last entry that a broker has applied. A starting member supports no candidate below it. */
+    /**
+     * Reports the last entry that a broker has applied, or {@link Position#NONE}. A starting member whose peers cannot
+     * account for all committed entries waits for such reports and supports no candidate below them.
+     */
     void addBrokerWitness(int brokerId, Position position);
 
     void close();

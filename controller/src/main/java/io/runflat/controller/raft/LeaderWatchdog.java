@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import io.runflat.common.Clock;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import java.util.Comparator;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class LeaderWatchdog {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderWatchdog.class);
     private static final long STALL_TIMEOUT_MS = 500;
+    private static final long HANDOVER_POLL_INTERVAL_MS = 5;
 
     private final RaftServer.Division division;
     private final TransportServerRpc rpc;
@@ -37,10 +39,7 @@ final class LeaderWatchdog {
 
     void checkDiskProgress(long nowMs) {
         long flushIndex = division.getRaftLog().getFlushIndex();
-        boolean followerIsAhead = findSuccessor()
-                .filter(follower -> follower.getMatchIndex() > flushIndex)
-                .isPresent();
-        if (!followerIsAhead || flushIndex != lastFlushIndex) {
+        if (!hasFollowerAt(flushIndex + 1) || flushIndex != lastFlushIndex) {
             lastFlushIndex = flushIndex;
             lastProgressTimeMs = nowMs;
         } else if (nowMs - lastProgressTimeMs >= STALL_TIMEOUT_MS && transfer.isDone()) {
@@ -51,10 +50,28 @@ final class LeaderWatchdog {
     }
 
     /**
+     * Saves the peers an election timeout at shutdown. Waits for a successor with the whole log, and then for its
+     * election, which may need this member's vote.
+     */
+    void handOverLeadership(Clock clock, long timeoutMs) throws InterruptedException {
+        long deadlineMs = clock.getMonotonicMs() + timeoutMs;
+        if (findSuccessor().isEmpty()) {
+            return;
+        }
+        while (!hasFollowerAt(division.getRaftLog().getNextIndex() - 1) && clock.getMonotonicMs() < deadlineMs) {
+            Thread.sleep(HANDOVER_POLL_INTERVAL_MS);
+        }
+        transfer = transferLeadership();
+        while (!hasRemoteLeader() && clock.getMonotonicMs() < deadlineMs) {
+            Thread.sleep(HANDOVER_POLL_INTERVAL_MS);
+        }
+    }
+
+    /**
      * If this member leads, tells the most advanced follower to start an election without a pre-vote. Ratis's own
      * transfer refuses a leader whose first entry is uncommitted.
      */
-    CompletableFuture<?> transferLeadership() {
+    private CompletableFuture<?> transferLeadership() {
         FollowerInfo successor = findSuccessor().orElse(null);
         TermIndex matchedEntry =
                 successor == null ? null : division.getRaftLog().getTermIndex(successor.getMatchIndex());
@@ -69,6 +86,16 @@ final class LeaderWatchdog {
                 .setLeaderLastEntry(matchedEntry.toProto())
                 .build();
         return client.sendRequest(RatisIds.toNodeId(successor.getId()), Method.START_ELECTION, request.toByteArray());
+    }
+
+    private boolean hasFollowerAt(long index) {
+        return findSuccessor()
+                .filter(follower -> follower.getMatchIndex() >= index)
+                .isPresent();
+    }
+
+    private boolean hasRemoteLeader() {
+        return !division.getInfo().isLeader() && division.getInfo().getLeaderId() != null;
     }
 
     private Optional<FollowerInfo> findSuccessor() {

@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import io.runflat.common.Checks;
 import io.runflat.common.MalformedDataException;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.controller.raft.SnapshotStore.Snapshot;
@@ -72,6 +73,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        checkNextIndex(entry.getIndex());
         byte[] payload = entry.getStateMachineLogEntry().getLogData().toByteArray();
         deliveredPosition = new Position(entry.getTerm(), entry.getIndex());
         try {
@@ -84,6 +86,13 @@ final class MetadataStateMachine extends BaseStateMachine {
         snapshotDue = bytesSinceSnapshot >= SNAPSHOT_INTERVAL_BYTES
                 || entry.getIndex() - snapshots.getCoveredPosition().index() >= SNAPSHOT_INTERVAL_ENTRIES;
         return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** Ratis calls this for its own entries. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        checkNextIndex(index);
+        super.notifyTermIndexUpdated(term, index);
     }
 
     @Override
@@ -150,6 +159,11 @@ final class MetadataStateMachine extends BaseStateMachine {
     @Override
     public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
         dispatcher.publishLeader(getDivisionInfo());
+    }
+
+    private void checkNextIndex(long index) {
+        long appliedIndex = getLastAppliedTermIndex().getIndex();
+        Checks.checkState(index == appliedIndex + 1, "The index must follow the applied index", index, appliedIndex);
     }
 
     private void loadSnapshot() throws IOException {

@@ -11,6 +11,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
 
 /** Passes requests to a running Ratis server, and ensures that each reply claims only durable state. */
 final class PeerRequestHandler implements PeerServer.Handler {
@@ -79,6 +80,10 @@ final class PeerRequestHandler implements PeerServer.Handler {
     }
 
     private InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        if (division.getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
+            // Ratis would combine the state of one snapshot with the index of the other.
+            throw new IOException("The previously installed snapshot is still being loaded");
+        }
         InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
         try {
             return directory

@@ -10,8 +10,6 @@ import io.runflat.controller.raft.StartupGate.Bounds;
 import io.runflat.transport.Transport;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -175,9 +173,12 @@ final class QuorumMember {
                     nextProbeTimeMs = clock.getMonotonicMs() + DISK_PROBE_INTERVAL_MS;
                 }
             }
-            handOverLeadership(division, watchdog);
+            entryWriter.close();
+            watchdog.handOverLeadership(clock, SHUTDOWN_STEP_TIMEOUT_MS);
         } finally {
             entryWriter.close();
+            // Ratis logs an error for each request that arrives while it closes.
+            peerServer.close(SHUTDOWN_STEP_TIMEOUT_MS);
         }
     }
 
@@ -187,23 +188,6 @@ final class QuorumMember {
         if (bounds != null) {
             applyBounds(bounds, Positions.fromTermIndex(stateMachine.getLastAppliedTermIndex()));
         }
-    }
-
-    /** Saves the peers an election timeout. The member keeps running briefly, since the successor may need its vote. */
-    private void handOverLeadership(RaftServer.Division division, LeaderWatchdog watchdog) throws InterruptedException {
-        if (division.getInfo().isLeader() && !config.getPeerIds().isEmpty()) {
-            CompletableFuture<?> transfer = watchdog.transferLeadership();
-            long deadlineMs = clock.getMonotonicMs() + SHUTDOWN_STEP_TIMEOUT_MS;
-            while (!transfer.isCompletedExceptionally()
-                    && !hasRemoteLeader(division)
-                    && clock.getMonotonicMs() < deadlineMs) {
-                TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MS);
-            }
-        }
-    }
-
-    private static boolean hasRemoteLeader(RaftServer.Division division) {
-        return !division.getInfo().isLeader() && division.getInfo().getLeaderId() != null;
     }
 
     private MemberStatus readStatus(RaftServer.Division division) {
