@@ -27,7 +27,7 @@ import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -35,11 +35,11 @@ import java.util.concurrent.TimeUnit;
 /** Serves the Kafka protocol on channels that the broker's listeners accept. Thread-safe. */
 public final class KafkaServer implements AutoCloseable {
     private static final int FETCH_SESSION_HEAP_DIVISOR = 8;
+    private static final long DECOMPRESSION_THREAD_IDLE_SECONDS = 30;
 
     private final Shards shards;
     private final ApiRegistry registry = new ApiRegistry();
     private final ConnectionLimits limits;
-    private final ExecutorService decompressionExecutor;
     private final ProducerIdApi producerIds;
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
 
@@ -66,11 +66,10 @@ public final class KafkaServer implements AutoCloseable {
             ControllerChannel controller,
             List<DataDirectory> directories,
             List<ApiFamily> additionalApis,
-            ExecutorService decompressionExecutor,
+            Executor decompressionExecutor,
             MemoryBudget fetchSessionMemory) {
         Decompressors.loadCodecs();
         this.shards = shards;
-        this.decompressionExecutor = decompressionExecutor;
         this.limits = new ConnectionLimits(
                 config.maxRequestBytes(),
                 config.idleTimeoutMs(),
@@ -119,18 +118,18 @@ public final class KafkaServer implements AutoCloseable {
     public void close() {
         var _ = channels.close();
         producerIds.stopPrefetching();
-        decompressionExecutor.shutdown();
     }
 
-    /** The queue holds one task per connection and shard, and one per timestamp lookup. After close, callers run theirs. */
-    private static ExecutorService createDecompressionExecutor(int threadCount) {
-        return new ThreadPoolExecutor(
+    /** The queue holds one task per connection and shard, and one per timestamp lookup. Idle threads terminate. */
+    private static Executor createDecompressionExecutor(int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
-                0,
+                DECOMPRESSION_THREAD_IDLE_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("decompression-", 0).daemon().factory(),
-                (task, _) -> task.run());
+                Thread.ofPlatform().name("decompression-", 0).daemon().factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 }

@@ -151,7 +151,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     void dispatchRequests() {
-        while (responses.hasCapacity()) {
+        while (channel.isOpen() && responses.hasCapacity()) {
             ByteBuf frame = pollFrame();
             if (frame == null) {
                 break;

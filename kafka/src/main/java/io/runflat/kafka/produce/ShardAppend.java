@@ -25,6 +25,8 @@ final class ShardAppend {
 
     static final long MAX_DECOMPRESSED_BYTES = 512 << 20;
 
+    private static final ApiError NOT_LEADER_ERROR = new ApiError(Errors.NOT_LEADER_OR_FOLLOWER);
+
     private final ProduceOperation operation;
     private final AppendQueue queue;
     private final List<Batch> batches = new ArrayList<>();
@@ -111,16 +113,15 @@ final class ShardAppend {
         }
 
         void appendBatch() {
-            if (queue.getFence().isBlocked(partitionId, identity)) {
-                operation.setError(response, partitionId, RetryFence.BLOCKED_ERROR);
-                completeBatch();
-                return;
-            }
             partition = queue.getShard().findPartition(partitionId);
-            if (validationError.isFailure()) {
+            if (queue.getFence().isBlocked(partitionId, identity)) {
+                boolean leads = partition != null && partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE;
+                operation.setError(response, partitionId, leads ? RetryFence.BLOCKED_ERROR : NOT_LEADER_ERROR);
+                completeBatch();
+            } else if (validationError.isFailure()) {
                 failBatch(validationError);
             } else if (partition == null) {
-                failBatch(new ApiError(Errors.NOT_LEADER_OR_FOLLOWER));
+                failBatch(NOT_LEADER_ERROR);
             } else {
                 if (config.logAppendTime()) {
                     long nowMs = queue.getShard().getLoop().getClock().getWallClockMs();

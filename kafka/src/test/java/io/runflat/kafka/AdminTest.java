@@ -1,0 +1,188 @@
+package io.runflat.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.kafka.protocol.ControllerErrors;
+import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.TopicInfo;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
+import org.apache.kafka.common.message.ElectLeadersResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdminTest {
+    private static final byte SET = 0;
+    private static final byte DELETE = 1;
+
+    @AutoClose
+    private final TestBroker broker = new TestBroker();
+
+    private final TopicInfo topic = broker.createTopic("events", 2, Map.of("retention.ms", "1000"));
+    private final TestClient client = broker.connectClient();
+
+    @ParameterizedTest
+    @EnumSource(ControllerError.class)
+    void convertsEveryControllerError(ControllerError error) {
+        assertThat(ControllerErrors.convertError(error) == Errors.NONE).isEqualTo(error == ControllerError.NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6, 7})
+    void forwardsOnlyTheTopicsThatPassTheBrokersChecks(int version) {
+        broker.adminResponder = _ -> {
+            TopicInfo created = broker.createTopic("new", 4);
+            var description = new CreateTopicsRequest.CreatedTopic(created.id(), 4, 3, created.config());
+            return new CreateTopicsRequest.Response(
+                    List.of(new CreateTopicsRequest.Result(Outcome.SUCCESS, description)));
+        };
+        CreatableTopic gapped = new CreatableTopic().setName("gapped");
+        gapped.assignments().add(new CreatableReplicaAssignment().setPartitionIndex(1));
+        CreateTopicsRequestData request = new CreateTopicsRequestData();
+        request.topics().add(new CreatableTopic().setName(TopicInfo.OFFSETS_TOPIC_NAME));
+        request.topics().add(new CreatableTopic().setName("new").setNumPartitions(4));
+        request.topics().add(gapped);
+
+        CreateTopicsResponseData response = client.callApi(request, version, CreateTopicsResponseData.class);
+
+        assertThat(response.topics())
+                .extracting(result -> Errors.forCode(result.errorCode()))
+                .containsExactly(Errors.INVALID_REQUEST, Errors.NONE, Errors.INVALID_REPLICA_ASSIGNMENT);
+        assertThat(response.topics().find("new").numPartitions()).isEqualTo(version >= 5 ? 4 : -1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 5, 6})
+    void deletesByTopicIdAndAnswersOnceItsOwnImageShowsIt(int version) {
+        broker.adminResponder = _ -> new Outcome.Response(List.of(Outcome.SUCCESS));
+        var target =
+                new DeleteTopicsRequestData.DeleteTopicState().setTopicId(TopicReference.convertToUuid(topic.id()));
+        DeleteTopicsRequestData request = new DeleteTopicsRequestData();
+        client.sendRequest(
+                version < 6 ? request.setTopicNames(List.of("events")) : request.setTopics(List.of(target)), version);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        broker.deleteTopic(topic);
+
+        assertThat(client.hasResponseWithin(10)).isTrue();
+        assertThat(client.receiveResponse(DeleteTopicsResponseData.class)
+                        .responses()
+                        .find("events")
+                        .errorCode())
+                .isZero();
+        assertThat(broker.adminRequests).containsExactly(new DeleteTopicsRequest(List.of(topic.id())));
+    }
+
+    @Test
+    void reportsTimeoutsMissingTopicsAndTheOffsetsTopicSeparately() {
+        broker.createTopic(TopicInfo.OFFSETS_TOPIC_NAME, 1);
+        var request =
+                new DeleteTopicsRequestData().setTopicNames(List.of("events", "missing", TopicInfo.OFFSETS_TOPIC_NAME));
+
+        assertThat(client.callApi(request, 5, DeleteTopicsResponseData.class).responses())
+                .extracting(result -> Errors.forCode(result.errorCode()))
+                .containsExactly(Errors.REQUEST_TIMED_OUT, Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.INVALID_REQUEST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void describesTopicAndBrokerSettings(int version) {
+        var request = new DescribeConfigsRequestData()
+                .setIncludeSynonyms(true)
+                .setResources(List.of(
+                        createResource(ConfigResource.Type.TOPIC, "events")
+                                .setConfigurationKeys(List.of("retention.ms")),
+                        createResource(ConfigResource.Type.BROKER, "1"),
+                        createResource(ConfigResource.Type.BROKER, "2")));
+
+        var results = client.callApi(request, version, DescribeConfigsResponseData.class)
+                .results();
+
+        assertThat(results.get(0).configs()).singleElement().satisfies(entry -> {
+            assertThat(entry.value()).isEqualTo("1000");
+            assertThat(entry.configSource()).isEqualTo(ConfigSource.TOPIC_CONFIG.id());
+            assertThat(entry.synonyms()).hasSize(2);
+        });
+        assertThat(results.get(1).configs().getFirst().name()).isEqualTo("num.partitions");
+        assertThat(results.get(2).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
+    }
+
+    @Test
+    void altersTopicSettingsButNotThoseOfBrokersOrTheOffsetsTopic() {
+        broker.createTopic(TopicInfo.OFFSETS_TOPIC_NAME, 1);
+        broker.adminResponder = _ -> new Outcome.Response(List.of(Outcome.SUCCESS));
+
+        assertThat(alterSetting(ConfigResource.Type.BROKER, "1", SET)).isEqualTo(Errors.INVALID_CONFIG);
+        assertThat(alterSetting(ConfigResource.Type.BROKER, "1", DELETE)).isEqualTo(Errors.NONE);
+        assertThat(alterSetting(ConfigResource.Type.TOPIC, TopicInfo.OFFSETS_TOPIC_NAME, SET))
+                .isEqualTo(Errors.INVALID_CONFIG);
+        assertThat(alterSetting(ConfigResource.Type.TOPIC, "events", (byte) 9)).isEqualTo(Errors.INVALID_REQUEST);
+        assertThat(alterSetting(ConfigResource.Type.TOPIC, "events", SET)).isEqualTo(Errors.NONE);
+
+        var change = new AlterTopicConfigsRequest.Change("retention.ms", AlterTopicConfigsRequest.Operation.SET, "5");
+        var expected = new AlterTopicConfigsRequest.Topic(topic.id(), List.of(change), false);
+        assertThat(broker.adminRequests).containsExactly(new AlterTopicConfigsRequest(List.of(expected), false));
+    }
+
+    @Test
+    void electsInTheObservedEpochAndOmitsUnneededElectionsOfAllPartitions() {
+        broker.adminResponder = _ -> new ElectLeadersRequest.Response(List.of(
+                ElectLeadersRequest.Result.createRefusal(new Outcome(ControllerError.ELECTION_NOT_NEEDED, null)),
+                new ElectLeadersRequest.Result(Outcome.SUCCESS, 1, false, List.of())));
+
+        var response = client.callApi(
+                new ElectLeadersRequestData().setTopicPartitions(null), 2, ElectLeadersResponseData.class);
+
+        assertThat(response.replicaElectionResults().getFirst().partitionResult())
+                .extracting(ElectLeadersResponseData.PartitionResult::partitionId)
+                .containsExactly(1);
+        assertThat(((ElectLeadersRequest) broker.adminRequests.getFirst()).targets())
+                .contains(new ElectLeadersRequest.Target(new PartitionId(topic.id(), 1), TestBroker.LEADER_EPOCH));
+    }
+
+    private Errors alterSetting(ConfigResource.Type type, String name, byte operation) {
+        var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(type.id())
+                .setResourceName(name);
+        resource.configs()
+                .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
+                        .setName("retention.ms")
+                        .setConfigOperation(operation)
+                        .setValue("5"));
+        var request = new IncrementalAlterConfigsRequestData();
+        request.resources().add(resource);
+        var response = client.callApi(request, 1, IncrementalAlterConfigsResponseData.class);
+        return Errors.forCode(response.responses().getFirst().errorCode());
+    }
+
+    private static DescribeConfigsRequestData.DescribeConfigsResource createResource(
+            ConfigResource.Type type, String name) {
+        return new DescribeConfigsRequestData.DescribeConfigsResource()
+                .setResourceType(type.id())
+                .setResourceName(name);
+    }
+}

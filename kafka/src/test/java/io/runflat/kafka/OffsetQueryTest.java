@@ -1,0 +1,151 @@
+package io.runflat.kafka;
+
+import static io.runflat.kafka.TestBatches.createBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.metadata.TopicInfo;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OffsetQueryTest {
+    @AutoClose
+    private final TestBroker broker = new TestBroker();
+
+    private final TopicInfo topic = broker.createTopic("events", 1);
+    private final FakePartition partition = broker.getPartition(topic, 0);
+    private final TestClient client = broker.connectClient();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+    void returnsTheLogStartAndTheHighWatermark(int version) {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        partition.autoCommit = false;
+        partition.addBatch(createBatch(1));
+        partition.startOffset = 1;
+
+        assertThat(listOffset(-2, version).offset()).isEqualTo(1);
+        assertThat(listOffset(-1, version).offset()).isEqualTo(3);
+        assertThat(listOffset(-1, version).leaderEpoch()).isEqualTo(version >= 4 ? TestBroker.LEADER_EPOCH : -1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+    void findsTheFirstRecordAtOrAfterUnorderedTimestamps(String codec) {
+        partition.addBatch(createBatch(codec, 10, 10, 50, 20));
+        partition.addBatch(createBatch(codec, 10, 30, 90, 60, 90));
+
+        assertThat(List.of(0L, 20L, 50L, 51L, 91L, -3L))
+                .extracting(timestamp -> listOffset(timestamp, 11).offset())
+                .containsExactly(0L, 1L, 1L, 4L, -1L, 4L);
+        assertThat(listOffset(51, 11).timestamp()).isEqualTo(90);
+
+        partition.startOffset = 2;
+        assertThat(listOffset(20, 11).offset()).isEqualTo(2);
+        assertThat(listOffset(25, 11).offset()).isEqualTo(3);
+    }
+
+    @Test
+    void answersTheTieredStorageQueries() {
+        assertThat(List.of(-4L, -5L, -6L))
+                .extracting(timestamp -> listOffset(timestamp, 11).offset())
+                .containsExactly(0L, -1L, -1L);
+        assertThat(listOffset(-7, 11).errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+    }
+
+    @Test
+    void refusesAnswersThatDependOnTheLogEndUntilTheMarkerCommits() {
+        partition.markerCommitted = false;
+
+        assertThat(listOffset(-1, 5).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
+        assertThat(listOffset(-1, 4).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+        assertThat(listOffset(5, 11).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
+        assertThat(listOffset(-2, 11).offset()).isZero();
+
+        broker.scheduler.scheduleMs(50, () -> partition.markerCommitted = true);
+        assertThat(listOffset(-1, 11).offset()).isZero();
+    }
+
+    @Test
+    void waitsForAnExpectedLeadershipOnly() {
+        broker.setLeader(topic, 0, 2, 6);
+        assertThat(listOffset(-1, 11).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+
+        partition.leadershipExpected = true;
+        broker.scheduler.scheduleMs(50, () -> broker.setLeader(topic, 0, TestBroker.BROKER_ID, 7));
+        assertThat(listOffset(-1, 11).leaderEpoch()).isEqualTo(7);
+    }
+
+    @Test
+    void boundsTheWaitForAStalledDisk() {
+        partition.lookupsStalled = true;
+
+        assertThat(listOffset(5, 11).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+    }
+
+    @Test
+    void findsTheEndOfEachLeaderEpoch() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        partition.epochStartOffsets.putAll(Map.of(2, 0L, 5, 2L));
+
+        assertThat(List.of(1, 2, 4, 5, 6))
+                .extracting(this::describeEpochEnd)
+                .containsExactly("1:0", "2:2", "2:2", "5:3", "-1:-1");
+    }
+
+    @Test
+    void deletesRecordsUpToTheHighWatermark() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        broker.createTopic(TopicInfo.OFFSETS_TOPIC_NAME, 1);
+
+        assertThat(deleteRecords("events", 4).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        assertThat(deleteRecords("events", 2).lowWatermark()).isEqualTo(2);
+        assertThat(deleteRecords("events", -1).lowWatermark()).isEqualTo(3);
+        assertThat(deleteRecords("missing", 0).errorCode()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        assertThat(deleteRecords(TopicInfo.OFFSETS_TOPIC_NAME, 0).errorCode())
+                .isEqualTo(Errors.INVALID_TOPIC_EXCEPTION.code());
+    }
+
+    private ListOffsetsPartitionResponse listOffset(long timestamp, int version) {
+        var topicData = new ListOffsetsRequestData.ListOffsetsTopic()
+                .setName(topic.name())
+                .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(timestamp)));
+        var response = client.callApi(
+                new ListOffsetsRequestData().setTopics(List.of(topicData)), version, ListOffsetsResponseData.class);
+        return response.topics().getFirst().partitions().getFirst();
+    }
+
+    private String describeEpochEnd(int epoch) {
+        var request = new OffsetForLeaderEpochRequestData();
+        var partitionData = new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(epoch);
+        request.topics()
+                .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                        .setTopic(topic.name())
+                        .setPartitions(List.of(partitionData)));
+        var response = client.callApi(request, 4, OffsetForLeaderEpochResponseData.class);
+        var end = response.topics().find(topic.name()).partitions().getFirst();
+        return end.leaderEpoch() + ":" + end.endOffset();
+    }
+
+    private DeleteRecordsResponseData.DeleteRecordsPartitionResult deleteRecords(String topicName, long offset) {
+        var topicData = new DeleteRecordsRequestData.DeleteRecordsTopic()
+                .setName(topicName)
+                .setPartitions(List.of(new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(offset)));
+        var response = client.callApi(
+                new DeleteRecordsRequestData().setTopics(List.of(topicData)), 2, DeleteRecordsResponseData.class);
+        return response.topics().find(topicName).partitions().find(0);
+    }
+}
