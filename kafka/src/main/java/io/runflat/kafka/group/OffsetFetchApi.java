@@ -11,15 +11,18 @@ import io.runflat.groups.model.GroupOffsets;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Shards;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -96,21 +99,37 @@ final class OffsetFetchApi implements ApiFamily {
         // Version 1 has no error code for the group, and repeats it for each partition.
         if (result.error() == GroupError.NONE
                 || version < OffsetFetchRequest.TOP_LEVEL_ERROR_AND_NULL_TOPICS_MIN_VERSION) {
-            for (OffsetFetchRequestTopics topic : group.topics()) {
-                TopicReference reference = TopicReference.resolveTopic(image, version, topic.name(), topic.topicId());
-                short partitionErrorCode = reference.isUnknownId() ? Errors.UNKNOWN_TOPIC_ID.code() : errorCode;
-                OffsetFetchResponseTopics topicResponse =
-                        new OffsetFetchResponseTopics().setName(topic.name()).setTopicId(topic.topicId());
-                for (int index : topic.partitionIndexes()) {
-                    PartitionId partitionId = reference.findPartitionId(index);
-                    CommittedOffset offset =
-                            partitionId == null ? NO_OFFSET : result.offsets().getOrDefault(partitionId, NO_OFFSET);
-                    topicResponse.partitions().add(convertOffset(index, offset).setErrorCode(partitionErrorCode));
-                }
-                response.topics().add(topicResponse);
-            }
+            response.setTopics(listRequestedOffsets(image, group.topics(), result.offsets(), errorCode));
         }
         return response;
+    }
+
+    /** Lists a repeated partition once, so that a small request cannot multiply the offset's metadata. */
+    private static List<OffsetFetchResponseTopics> listRequestedOffsets(
+            ClusterImage image,
+            List<OffsetFetchRequestTopics> requested,
+            Map<PartitionId, CommittedOffset> offsets,
+            short errorCode) {
+        List<OffsetFetchResponseTopics> topics = new ArrayList<>();
+        Set<PartitionId> listed = new HashSet<>();
+        for (OffsetFetchRequestTopics topic : requested) {
+            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), topic.topicId());
+            // An unknown name or index only means that there is no offset.
+            short partitionErrorCode =
+                    resolved.missingError() == Errors.UNKNOWN_TOPIC_ID ? Errors.UNKNOWN_TOPIC_ID.code() : errorCode;
+            OffsetFetchResponseTopics response =
+                    new OffsetFetchResponseTopics().setName(topic.name()).setTopicId(topic.topicId());
+            for (int index : topic.partitionIndexes()) {
+                PartitionId partitionId = resolved.findPartitionId(index);
+                if (partitionId == null || listed.add(partitionId)) {
+                    CommittedOffset offset =
+                            partitionId == null ? NO_OFFSET : offsets.getOrDefault(partitionId, NO_OFFSET);
+                    response.partitions().add(convertOffset(index, offset).setErrorCode(partitionErrorCode));
+                }
+            }
+            topics.add(response);
+        }
+        return topics;
     }
 
     private static List<OffsetFetchResponseTopics> listAllOffsets(
@@ -123,7 +142,7 @@ final class OffsetFetchApi implements ApiFamily {
                                 topic.id(),
                                 id -> new OffsetFetchResponseTopics()
                                         .setName(topic.name())
-                                        .setTopicId(new Uuid(id.high(), id.low())))
+                                        .setTopicId(TopicReference.convertToUuid(id)))
                         .partitions()
                         .add(convertOffset(partitionId.index(), offset));
             }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
@@ -48,12 +49,11 @@ final class OffsetWriteApis implements ApiFamily {
 
     private void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
-        short version = context.getVersion();
         SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
         for (var topic : request.topics()) {
-            TopicReference reference = TopicReference.resolveTopic(image, version, topic.name(), topic.topicId());
+            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), topic.topicId());
             for (var partition : topic.partitions()) {
-                PartitionId partitionId = reference.findPartitionId(partition.partitionIndex());
+                PartitionId partitionId = resolved.findPartitionId(partition.partitionIndex());
                 if (partitionId != null) {
                     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
                     offsets.put(
@@ -70,14 +70,14 @@ final class OffsetWriteApis implements ApiFamily {
                 request.retentionTimeMs(),
                 offsets);
         coordinators.commitOffsets(
-                commit, errors -> context.sendResponse(createCommitResponse(request, version, image, errors)));
+                commit, errors -> context.sendResponse(createCommitResponse(request, image, errors)));
     }
 
     private static OffsetCommitResponseData createCommitResponse(
-            OffsetCommitRequestData request, short version, ClusterImage image, ItemErrors<PartitionId> errors) {
+            OffsetCommitRequestData request, ClusterImage image, ItemErrors<PartitionId> errors) {
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         for (var topic : request.topics()) {
-            TopicReference reference = TopicReference.resolveTopic(image, version, topic.name(), topic.topicId());
+            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), topic.topicId());
             response.topics()
                     .add(new OffsetCommitResponseTopic()
                             .setName(topic.name())
@@ -85,7 +85,7 @@ final class OffsetWriteApis implements ApiFamily {
                             .setPartitions(topic.partitions().stream()
                                     .map(partition -> new OffsetCommitResponsePartition()
                                             .setPartitionIndex(partition.partitionIndex())
-                                            .setErrorCode(getErrorCode(reference, partition.partitionIndex(), errors)))
+                                            .setErrorCode(getErrorCode(resolved, partition.partitionIndex(), errors)))
                                     .toList()));
         }
         return response;
@@ -95,9 +95,9 @@ final class OffsetWriteApis implements ApiFamily {
         ClusterImage image = shards.getImage();
         List<PartitionId> partitionIds = new ArrayList<>();
         for (var topic : request.topics()) {
-            TopicReference reference = TopicReference.resolveName(image, topic.name());
+            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), Uuid.ZERO_UUID);
             for (var partition : topic.partitions()) {
-                PartitionId partitionId = reference.findPartitionId(partition.partitionIndex());
+                PartitionId partitionId = resolved.findPartitionId(partition.partitionIndex());
                 if (partitionId != null) {
                     partitionIds.add(partitionId);
                 }
@@ -116,23 +116,23 @@ final class OffsetWriteApis implements ApiFamily {
             return response;
         }
         for (var topic : request.topics()) {
-            TopicReference reference = TopicReference.resolveName(image, topic.name());
+            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), Uuid.ZERO_UUID);
             OffsetDeleteResponseTopic result = new OffsetDeleteResponseTopic().setName(topic.name());
             for (var partition : topic.partitions()) {
                 result.partitions()
                         .add(new OffsetDeleteResponsePartition()
                                 .setPartitionIndex(partition.partitionIndex())
-                                .setErrorCode(getErrorCode(reference, partition.partitionIndex(), errors)));
+                                .setErrorCode(getErrorCode(resolved, partition.partitionIndex(), errors)));
             }
             response.topics().add(result);
         }
         return response;
     }
 
-    private static short getErrorCode(TopicReference reference, int partitionIndex, ItemErrors<PartitionId> errors) {
-        PartitionId partitionId = reference.findPartitionId(partitionIndex);
+    private static short getErrorCode(ResolvedTopic resolved, int partitionIndex, ItemErrors<PartitionId> errors) {
+        PartitionId partitionId = resolved.findPartitionId(partitionIndex);
         if (partitionId == null) {
-            return reference.getErrorCode();
+            return resolved.missingError().code();
         }
         GroupError error = errors.getError(partitionId);
         return error == GroupError.MESSAGE_TOO_LARGE ? Errors.INVALID_COMMIT_OFFSET_SIZE.code() : toErrorCode(error);

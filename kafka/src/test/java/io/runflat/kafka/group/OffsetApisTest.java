@@ -33,10 +33,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class OffsetApisTest {
     private static final Uuid ORDERS_ID = new Uuid(ORDERS.high(), ORDERS.low());
-    private static final List<OffsetFetchRequestTopics> BOTH_PARTITIONS = List.of(new OffsetFetchRequestTopics()
+    private static final List<OffsetFetchRequestTopics> REQUESTED_TOPICS = List.of(new OffsetFetchRequestTopics()
             .setName("orders")
             .setTopicId(ORDERS_ID)
-            .setPartitionIndexes(List.of(0, 1)));
+            .setPartitionIndexes(List.of(0, 1, 0)));
 
     private final GroupCluster cluster = new GroupCluster(1);
     private final WireClient client = new WireClient(cluster, 0);
@@ -64,9 +64,9 @@ class OffsetApisTest {
 
     @ParameterizedTest
     @MethodSource("listFetchVersions")
-    void fetchesCommittedAndMissingOffsets(int version) {
+    void fetchesEachCommittedOrMissingOffsetOnce(int version) {
         commitOffsets(9, "note", 0);
-        assertThat(fetchOffsets(client, version, BOTH_PARTITIONS)
+        assertThat(fetchOffsets(client, version, REQUESTED_TOPICS)
                         .topics()
                         .getFirst()
                         .partitions())
@@ -77,7 +77,7 @@ class OffsetApisTest {
     @ParameterizedTest
     @MethodSource("listFetchVersions")
     void reportsWrongCoordinator(int version) {
-        assertThat(fetchOffsets(new WireClient(cluster, 1), version, BOTH_PARTITIONS)
+        assertThat(fetchOffsets(new WireClient(cluster, 1), version, REQUESTED_TOPICS)
                         .errorCode())
                 .isEqualTo(Errors.NOT_COORDINATOR.code());
     }
@@ -147,7 +147,7 @@ class OffsetApisTest {
     }
 
     private OffsetFetchResponsePartitions fetchFirstPartition(int version) {
-        return fetchOffsets(client, version, BOTH_PARTITIONS)
+        return fetchOffsets(client, version, REQUESTED_TOPICS)
                 .topics()
                 .getFirst()
                 .partitions()
