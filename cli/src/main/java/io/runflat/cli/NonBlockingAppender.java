@@ -4,6 +4,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.IThrowableProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AsyncAppenderBase;
+import ch.qos.logback.core.Context;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import java.io.PrintStream;
 import java.time.ZoneOffset;
@@ -20,7 +21,8 @@ final class NonBlockingAppender extends AsyncAppenderBase<ILoggingEvent> {
 
     private final AtomicLong droppedCount = new AtomicLong();
 
-    NonBlockingAppender(PrintStream output, int queueCapacity) {
+    NonBlockingAppender(Context context, PrintStream output, int queueCapacity) {
+        setContext(context);
         setQueueSize(queueCapacity);
         setNeverBlock(true);
         UnsynchronizedAppenderBase<ILoggingEvent> printer = new UnsynchronizedAppenderBase<>() {
@@ -33,6 +35,7 @@ final class NonBlockingAppender extends AsyncAppenderBase<ILoggingEvent> {
                 }
             }
         };
+        printer.setContext(context);
         printer.start();
         addAppender(printer);
     }

@@ -13,9 +13,10 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class NonBlockingAppenderTest {
+    private final LoggerContext context = new LoggerContext();
     private final ByteArrayOutputStream output = new ByteArrayOutputStream();
     private final NonBlockingAppender appender =
-            new NonBlockingAppender(new PrintStream(output, true, StandardCharsets.UTF_8), 16);
+            new NonBlockingAppender(context, new PrintStream(output, true, StandardCharsets.UTF_8), 16);
 
     @Test
     void escapesControlCharacters() {
@@ -38,8 +39,6 @@ class NonBlockingAppenderTest {
     }
 
     private Logger startLogger() {
-        LoggerContext context = new LoggerContext();
-        appender.setContext(context);
         appender.setMaxFlushTime(0);
         appender.start();
         Logger logger = context.getLogger("io.runflat.Test");

@@ -1,0 +1,45 @@
+package io.runflat.cli;
+
+import io.runflat.bench.command.BenchCommand;
+import io.runflat.bench.command.ClusterCommand;
+import io.runflat.bench.command.DemoCommand;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+
+/** The entry point that {@code bin/runflat} starts. */
+@Command(
+        name = "runflat",
+        description =
+                "A replicated log broker that speaks the Kafka protocol and keeps its latency when a disk stalls.",
+        mixinStandardHelpOptions = true,
+        versionProvider = RunflatCommand.VersionProvider.class,
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            ServerCommand.class,
+            BenchCommand.class,
+            CommandLine.HelpCommand.class
+        })
+public final class RunflatCommand {
+    private RunflatCommand() {}
+
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Runflat " + readVersion()};
+        }
+    }
+
+    public static void main(String[] arguments) {
+        Logging.configureForTool();
+        System.exit(
+                new CommandLine(new RunflatCommand()).setExpandAtFiles(false).execute(arguments));
+    }
+
+    static String readVersion() {
+        return Objects.requireNonNullElse(RunflatCommand.class.getPackage().getImplementationVersion(), "(unpackaged)");
+    }
+}

@@ -1,0 +1,135 @@
+package io.runflat.server.process;
+
+import io.netty.channel.Channel;
+import io.runflat.common.Endpoint;
+import io.runflat.kafka.KafkaServer;
+import io.runflat.kafka.group.GroupApis;
+import io.runflat.server.config.NodeConfig;
+import io.runflat.server.node.BrokerEnvironment;
+import io.runflat.server.node.BrokerNode;
+import io.runflat.server.node.BrokerNodeConfig;
+import io.runflat.storage.IoLoops;
+import io.runflat.transport.netty.NettyEventLoop;
+import io.runflat.transport.netty.SocketListener;
+import io.runflat.transport.netty.ThreadEventLoop;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A broker with its event loops, listeners and Kafka front end. */
+final class BrokerProcess extends NodeProcess {
+    private static final long HANDOVER_TIMEOUT_MS = BrokerNode.HANDOVER_TIMEOUT_MS + 2_000;
+    private static final long CLOSE_TIMEOUT_MS = 5_000;
+
+    private final BrokerNodeConfig nodeConfig;
+    private final NettyEventLoop controlLoop = NettyEventLoop.start("control");
+    private final List<NettyEventLoop> shardLoops;
+    private volatile @Nullable Components components;
+
+    private record Components(BrokerNode node, KafkaServer kafkaServer) {}
+
+    BrokerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
+        super(config, fatalErrorHandler);
+        nodeConfig = config.createBrokerNodeConfig();
+        shardLoops = IntStream.range(0, nodeConfig.identity().shardCount())
+                .mapToObj(index -> NettyEventLoop.start("shard-" + index))
+                .toList();
+    }
+
+    @Override
+    public void start() throws IOException {
+        BrokerNode node = openNode();
+        KafkaServer kafkaServer = new KafkaServer(
+                config.createKafkaServerConfig(),
+                node.getShards(),
+                node.getControllerChannel(),
+                node.getDirectories(),
+                List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())));
+        Components started = new Components(node, kafkaServer);
+        // Binding precedes registration, so a duplicate process fails before it can replace the running one.
+        for (Map.Entry<String, Endpoint> listener :
+                config.getListeners().bound().entrySet()) {
+            String name = listener.getKey();
+            Consumer<Channel> clientInitializer = channel -> acceptClient(started, channel, name);
+            Consumer<Channel> initializer = name.equals(config.getListeners().internalName())
+                    ? channel -> transport.acceptChannel(channel, clientInitializer)
+                    : clientInitializer;
+            SocketListener.bind(listener.getValue(), controlLoop, shardLoops, allocator, initializer);
+        }
+        components = started;
+        node.start().join();
+    }
+
+    @Override
+    public void shutDown() {
+        Components started = components;
+        if (started != null) {
+            waitForShutdownStep("hand over leadership", started.node().handOverLeadership(), HANDOVER_TIMEOUT_MS);
+            started.kafkaServer().close();
+            waitForShutdownStep("close the data directories", started.node().close(), CLOSE_TIMEOUT_MS);
+        }
+    }
+
+    private BrokerNode openNode() throws IOException {
+        BrokerEnvironment environment = new BrokerEnvironment(
+                controlLoop,
+                List.copyOf(shardLoops),
+                IntStream.range(0, config.getDirectories().size())
+                        .mapToObj(this::createDisk)
+                        .toList(),
+                transport,
+                new SplittableRandom(),
+                allocator,
+                this::decorateChannel,
+                fatalErrorHandler);
+        try {
+            return BrokerNode.open(nodeConfig, environment).join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw e;
+        }
+    }
+
+    private BrokerEnvironment.Disk createDisk(int index) {
+        Path path = config.getDirectories().get(index);
+        String prefix = "disk-" + index + "-";
+        IoLoops loops = new IoLoops(
+                ThreadEventLoop.start(prefix + "wal"),
+                ThreadEventLoop.start(prefix + "background"),
+                List.of(ThreadEventLoop.start(prefix + "read-0"), ThreadEventLoop.start(prefix + "read-1")));
+        return new BrokerEnvironment.Disk(
+                path, config.createStorageConfig(getVolumeBytes(path)), createFileSystem(path), loops);
+    }
+
+    /** Before its first metadata the broker would report an empty cluster, so clients must try another one. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void acceptClient(Components started, Channel channel, String listenerName) {
+        if (started.node().getShards().getImage().brokers().isEmpty()) {
+            channel.close();
+            return;
+        }
+        int shardIndex = 0;
+        while (!shardLoops.get(shardIndex).getNettyLoop().inEventLoop()) {
+            shardIndex++;
+        }
+        started.kafkaServer().acceptChannel(channel, listenerName, shardIndex);
+    }
+
+    /** {@code directory} may not exist yet. */
+    private static long getVolumeBytes(Path directory) {
+        File ancestor = directory.toFile();
+        while (!ancestor.exists() && ancestor.getParentFile() != null) {
+            ancestor = ancestor.getParentFile();
+        }
+        return ancestor.getTotalSpace();
+    }
+}

@@ -1,0 +1,57 @@
+package io.runflat.server.process;
+
+import io.runflat.common.Endpoint;
+import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.raft.QuorumConfig;
+import io.runflat.controller.raft.RatisMetadataLog;
+import io.runflat.server.config.NodeConfig;
+import io.runflat.server.node.ControllerNode;
+import io.runflat.transport.netty.NettyEventLoop;
+import io.runflat.transport.netty.SocketListener;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** A controller with one port, which serves Raft and the brokers. */
+final class ControllerProcess extends NodeProcess {
+    private static final long CLOSE_TIMEOUT_MS = 5_000;
+
+    /** Raft has its own loop, so that its heartbeats do not queue behind a large metadata change. */
+    private final NettyEventLoop raftLoop = NettyEventLoop.start("raft-network");
+
+    private final RatisMetadataLog log;
+    private final ControllerNode node;
+
+    ControllerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
+        super(config, fatalErrorHandler);
+        NettyEventLoop controllerLoop = NettyEventLoop.start("controller");
+        ControllerConfig controllerConfig = config.createControllerConfig();
+        Path directory = config.getDirectories().getFirst();
+        log = new RatisMetadataLog(
+                new QuorumConfig(config.getClusterId(), config.getNodeId(), controllerConfig.voters(), directory),
+                transport,
+                createFileSystem(directory),
+                controllerLoop,
+                raftLoop,
+                error -> fatalErrorHandler.accept(Objects.requireNonNullElse(error.getMessage(), error.toString())));
+        node = new ControllerNode(
+                controllerConfig, controllerLoop, transport, log, new SplittableRandom(), fatalErrorHandler);
+    }
+
+    @Override
+    public void start() throws IOException {
+        for (Endpoint endpoint : config.getListeners().bound().values()) {
+            SocketListener.bind(endpoint, raftLoop, List.of(raftLoop), allocator, transport::acceptChannel);
+        }
+        node.start().join();
+    }
+
+    @Override
+    public void shutDown() {
+        node.close();
+        waitForShutdownStep("close the metadata log", log.getTerminationFuture(), CLOSE_TIMEOUT_MS);
+    }
+}

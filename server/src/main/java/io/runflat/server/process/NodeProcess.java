@@ -1,0 +1,77 @@
+package io.runflat.server.process;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.runflat.common.file.FileSystem;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.server.config.NodeConfig;
+import io.runflat.server.fault.FaultInjector;
+import io.runflat.storage.file.LocalFileSystem;
+import io.runflat.transport.netty.NettyTransport;
+import io.runflat.transport.netty.ThreadEventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one node of this JVM. Its threads are daemons and end with the process, which is safe at any moment. */
+public abstract sealed class NodeProcess permits BrokerProcess, ControllerProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    final NodeConfig config;
+    final Consumer<String> fatalErrorHandler;
+    final ByteBufAllocator allocator = PooledByteBufAllocator.DEFAULT;
+    final NettyTransport transport;
+    private final Optional<FaultInjector> faultInjector;
+
+    NodeProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
+        this.config = config;
+        this.fatalErrorHandler = fatalErrorHandler;
+        transport = new NettyTransport(config.getClusterId(), allocator);
+        faultInjector = config.findFaultControlFile()
+                .map(file -> FaultInjector.start(file, ThreadEventLoop.start("fault-injection")));
+    }
+
+    /** {@code fatalErrorHandler} receives, on any thread, the reason why the process must exit. */
+    public static NodeProcess create(NodeConfig config, Consumer<String> fatalErrorHandler) {
+        return switch (config.getRole()) {
+            case BROKER -> new BrokerProcess(config, fatalErrorHandler);
+            case CONTROLLER -> new ControllerProcess(config, fatalErrorHandler);
+        };
+    }
+
+    /**
+     * Blocks until the node is serving, which needs a quorum of controllers.
+     *
+     * @throws IOException if a listener cannot be bound or no data directory opens
+     */
+    public abstract void start() throws IOException;
+
+    /** Blocks for a bounded time, after which the process should exit. May run while {@link #start} blocks. */
+    public abstract void shutDown();
+
+    final FileSystem createFileSystem(Path dataDirectory) {
+        FileSystem fileSystem = new LocalFileSystem();
+        return faultInjector
+                .map(injector -> injector.decorateFileSystem(fileSystem, dataDirectory))
+                .orElse(fileSystem);
+    }
+
+    final ControllerChannel decorateChannel(ControllerChannel channel) {
+        return faultInjector.map(injector -> injector.decorateChannel(channel)).orElse(channel);
+    }
+
+    /** A failed or stalled step must not prevent the exit. */
+    static void waitForShutdownStep(String description, CompletableFuture<?> step, long timeoutMs) {
+        try {
+            step.copy().orTimeout(timeoutMs, TimeUnit.MILLISECONDS).join();
+        } catch (CompletionException e) {
+            LOG.warn("Could not {} within {} ms: {}", description, timeoutMs, String.valueOf(e.getCause()));
+        }
+    }
+}
