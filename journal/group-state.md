@@ -40,3 +40,20 @@ The leader trims to S only after reading the last chunk back. A leader change be
 - A commit with a generation for an unknown group gets `ILLEGAL_GENERATION` in every version, never `GROUP_ID_NOT_FOUND`.
 - LeaveGroup does not wait for the log. If the coordinator fails first, the member is restored and expires after its session timeout.
 - The initial rebalance delay is 250 ms instead of 3 s, which otherwise dominates a consumer's start-up.
+
+## Refusing transactions
+
+FindCoordinator first answered a transactional producer with `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`. The Java client then drops the broker's message and reports only "Transactional Id authorization failed". With `CLUSTER_AUTHORIZATION_FAILED`, both Java 4.4 and kcat fail at once and print that transactions are not supported.
+
+## Checks
+
+Eight safeguards were removed one at a time: the read barrier, the marker check, the replay from S, the epoch check, the timestamp condition of expiration, the static member binding, the reload after a forced election, and the chunk index check. Tests failed for the first seven, and a test was added that fails for the last.
+
+One run on three controllers and three brokers, on one overloaded host (load average about 80), with the Java 4.4 client. The times show the order of magnitude only.
+
+| Case | Result |
+|---|---|
+| Subscribe to first record, new group | 378 to 483 ms; 779 ms when it creates the offsets topic |
+| 2,000 sequential commits and fetches, p50 and p99 | commit 3.8 and 11.9 ms; fetch 3.9 and 11.6 ms, so the barrier costs as much as a commit |
+| `kill -9` of the coordinator, three consumers committing in a loop | no rebalance and no repeated record; slowest commit 377 ms |
+| 500 commits of 48 KB, then `kill -9` of every node | the log was trimmed to its last 66 entries, and the offsets were restored |

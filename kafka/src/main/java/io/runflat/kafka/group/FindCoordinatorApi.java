@@ -55,10 +55,10 @@ final class FindCoordinatorApi implements ApiFamily {
 
     private static Coordinator refuseKeyType(byte keyType) {
         return switch (keyType) {
-            // Unlike INVALID_REQUEST, this code makes both the Java client and librdkafka stop retrying.
+            // With this code, both the Java client and librdkafka stop retrying and show the message.
             case TRANSACTION_KEY_TYPE ->
                 createFailure(
-                        Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+                        Errors.CLUSTER_AUTHORIZATION_FAILED,
                         "Runflat does not support transactions; remove transactional.id from the producer's settings");
             case SHARE_KEY_TYPE -> createFailure(Errors.INVALID_REQUEST, "Runflat does not support share groups");
             default -> createFailure(Errors.INVALID_REQUEST, "Coordinator key type " + keyType + " is unknown");
