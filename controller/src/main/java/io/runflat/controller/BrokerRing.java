@@ -2,6 +2,8 @@ package io.runflat.controller;
 
 import io.runflat.metadata.BrokerInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -51,17 +53,18 @@ final class BrokerRing {
      * Returns the symmetric relation that gives each broker about {@code width} peers, half on each side. Brokers of the
      * same rack are skipped when there are enough racks for all replicas of a partition.
      */
-    boolean[][] computePeers(int width, int replicationFactor) {
+    BitSet[] computePeers(int width, int replicationFactor) {
         int size = brokers.size();
         int peersPerSide = Math.max(Math.ceilDiv(width, 2), replicationFactor - 1);
-        boolean[][] peers = new boolean[size][size];
+        BitSet[] peers = new BitSet[size];
+        Arrays.setAll(peers, _ -> new BitSet(size));
         for (int index = 0; index < size; index++) {
             int peerCount = 0;
             for (int distance = 1; distance < size && peerCount < peersPerSide; distance++) {
                 int other = (index + distance) % size;
                 if (rackCount < replicationFactor || !haveSameRack(index, other)) {
-                    peers[index][other] = true;
-                    peers[other][index] = true;
+                    peers[index].set(other);
+                    peers[other].set(index);
                     peerCount++;
                 }
             }

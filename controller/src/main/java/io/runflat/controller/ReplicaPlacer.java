@@ -5,20 +5,26 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 
 /**
  * Chooses the brokers and directories of the new partitions of one request.
  *
  * <p>The criteria, in order: available brokers, distinct racks, replicas that are all peers in the {@link BrokerRing},
- * balance within the topic, balance in the cluster, and an even spread of each leader's partitions over its peers.
+ * balance within the topic together with an even spread of each leader's partitions over its peers, and balance in
+ * the cluster.
  */
 final class ReplicaPlacer {
+    /** Keeps small imbalances of many topics from adding up, without putting a whole topic on a new broker. */
+    private static final int MAX_CORRECTION = 3;
+
     private static final class Node {
         private final BrokerInfo broker;
         private final int ringIndex;
@@ -28,10 +34,13 @@ final class ReplicaPlacer {
         private final int[] followerCounts;
 
         private final int[] successorCounts;
+        private final Map<Integer, Integer> topicFollowerCounts = new HashMap<>();
         private int leaderCount;
         private int replicaCount;
         private int topicLeaderCount;
-        private int topicReplicaCount;
+
+        /** The replicas of the current topic, plus a bounded correction for the broker's share of other topics. */
+        private int topicLoad;
 
         Node(BrokerInfo broker, int ringIndex, int ringSize) {
             this.broker = broker;
@@ -45,14 +54,15 @@ final class ReplicaPlacer {
     private static final Comparator<Node> LEADER_ORDER = Comparator.<Node, Boolean>comparing(node -> !node.available)
             .thenComparingInt(node -> node.topicLeaderCount)
             .thenComparingInt(node -> node.leaderCount)
-            .thenComparingInt(node -> node.replicaCount);
+            .thenComparingInt(node -> node.replicaCount)
+            .thenComparingInt(node -> node.ringIndex);
 
     private final int width;
     private final BrokerRing ring;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Integer, Node> nodesById = new HashMap<>();
     private final Map<DirectoryId, Integer> directoryReplicaCounts = new HashMap<>();
-    private final Map<Integer, boolean[][]> peersByReplicationFactor = new HashMap<>();
+    private final Map<Integer, BitSet[]> peersByReplicationFactor = new HashMap<>();
 
     ReplicaPlacer(MetadataState state, int width) {
         this.width = width;
@@ -83,36 +93,48 @@ final class ReplicaPlacer {
 
     /** Returns the replicas of {@code count} partitions for a topic that already has {@code existing}. */
     List<List<Integer>> placeReplicas(List<PartitionInfo> existing, int count, int replicationFactor) {
+        long meanReplicaCount = Math.round(
+                nodes.stream().mapToInt(node -> node.replicaCount).average().orElse(0));
         for (Node node : nodes) {
             node.topicLeaderCount = 0;
-            node.topicReplicaCount = 0;
+            node.topicLoad = Math.clamp(node.replicaCount - meanReplicaCount, -MAX_CORRECTION, MAX_CORRECTION);
+            node.topicFollowerCounts.clear();
         }
         for (PartitionInfo partition : existing) {
             getNode(partition.replicas().getFirst()).topicLeaderCount++;
-            partition.replicas().forEach(brokerId -> getNode(brokerId).topicReplicaCount++);
+            partition.replicas().forEach(brokerId -> getNode(brokerId).topicLoad++);
         }
         // All leaders come first, so that the choice of followers can compensate for them.
-        List<Node> leaders = new ArrayList<>(count);
-        for (int index = 0; index < count; index++) {
-            Node leader = Collections.min(nodes, LEADER_ORDER);
-            leader.leaderCount++;
-            leader.topicLeaderCount++;
-            countReplica(leader);
-            leaders.add(leader);
-        }
-        boolean[][] peers =
+        List<Node> leaders = selectLeaders(count);
+        BitSet[] peers =
                 peersByReplicationFactor.computeIfAbsent(replicationFactor, factor -> ring.computePeers(width, factor));
         return leaders.stream()
                 .map(leader -> addFollowers(leader, replicationFactor, peers))
                 .toList();
     }
 
-    private List<Integer> addFollowers(Node leader, int replicationFactor, boolean[][] peers) {
+    private List<Node> selectLeaders(int count) {
+        PriorityQueue<Node> queue = new PriorityQueue<>(LEADER_ORDER);
+        queue.addAll(nodes);
+        List<Node> leaders = new ArrayList<>(count);
+        while (leaders.size() < count) {
+            Node leader = queue.remove();
+            leader.leaderCount++;
+            leader.topicLeaderCount++;
+            countReplica(leader);
+            leaders.add(leader);
+            queue.add(leader);
+        }
+        return leaders;
+    }
+
+    private List<Integer> addFollowers(Node leader, int replicationFactor, BitSet[] peers) {
         List<Node> chosen = new ArrayList<>(List.of(leader));
         while (chosen.size() < replicationFactor) {
             Node follower = selectFollower(chosen, peers);
             countReplica(follower);
             leader.followerCounts[follower.ringIndex]++;
+            leader.topicFollowerCounts.merge(follower.ringIndex, 1, Integer::sum);
             chosen.add(follower);
         }
         if (replicationFactor > 1) {
@@ -124,43 +146,45 @@ final class ReplicaPlacer {
         return chosen.stream().map(node -> node.broker.id()).toList();
     }
 
-    private Node selectFollower(List<Node> chosen, boolean[][] peers) {
-        List<Node> candidates = new ArrayList<>();
-        int lowestPenalty = Integer.MAX_VALUE;
-        for (Node node : nodes) {
-            int penalty = computePenalty(node, chosen, peers);
-            if (penalty < lowestPenalty) {
-                lowestPenalty = penalty;
-                candidates.clear();
-            }
-            if (penalty == lowestPenalty) {
-                candidates.add(node);
-            }
+    private Node selectFollower(List<Node> chosen, BitSet[] peers) {
+        Node leader = chosen.getFirst();
+        List<Node> candidates = peers[leader.ringIndex].stream()
+                .mapToObj(nodes::get)
+                .filter(node -> computePenalty(node, chosen, peers) == 0)
+                .toList();
+        if (candidates.isEmpty()) {
+            int lowestPenalty = nodes.stream()
+                    .mapToInt(node -> computePenalty(node, chosen, peers))
+                    .min()
+                    .orElseThrow();
+            candidates = nodes.stream()
+                    .filter(node -> computePenalty(node, chosen, peers) == lowestPenalty)
+                    .toList();
         }
-        int[] followerCounts = chosen.getFirst().followerCounts;
         return Collections.min(
                 candidates,
-                Comparator.<Node>comparingInt(node -> node.topicReplicaCount)
+                Comparator.<Node>comparingInt(
+                                node -> node.topicLoad + leader.topicFollowerCounts.getOrDefault(node.ringIndex, 0))
                         .thenComparingInt(node -> node.replicaCount)
-                        .thenComparingInt(node -> followerCounts[node.ringIndex]));
+                        .thenComparingInt(node -> leader.followerCounts[node.ringIndex]));
     }
 
     /** One byte for each constraint, the most important highest. */
-    private int computePenalty(Node node, List<Node> chosen, boolean[][] peers) {
+    private int computePenalty(Node node, List<Node> chosen, BitSet[] peers) {
         int penalty = node.available ? 0 : 1 << 16;
         for (Node other : chosen) {
             if (other.ringIndex == node.ringIndex) {
                 return Integer.MAX_VALUE;
             }
             penalty += ring.haveSameRack(other.ringIndex, node.ringIndex) ? 1 << 8 : 0;
-            penalty += peers[other.ringIndex][node.ringIndex] ? 0 : 1;
+            penalty += peers[other.ringIndex].get(node.ringIndex) ? 0 : 1;
         }
         return penalty;
     }
 
     private static void countReplica(Node node) {
         node.replicaCount++;
-        node.topicReplicaCount++;
+        node.topicLoad++;
     }
 
     /** Returns the healthiest directory of the broker, and among those the one with the fewest replicas. */

@@ -88,6 +88,8 @@ public enum TopicSetting {
         LIST
     }
 
+    private record Validator(String validValues, UnaryOperator<String> parser) {}
+
     private final String settingName;
     private final String brokerSettingName;
     private final Type type;
@@ -95,20 +97,20 @@ public enum TopicSetting {
     private final String documentation;
 
     @SuppressWarnings("ImmutableEnumChecker") // The parsers are stateless.
-    private final UnaryOperator<String> parser;
+    private final Validator validator;
 
     TopicSetting(
             String settingName,
             String brokerSettingName,
             Type type,
             String defaultValue,
-            UnaryOperator<String> parser,
+            Validator validator,
             String documentation) {
         this.settingName = settingName;
         this.brokerSettingName = brokerSettingName;
         this.type = type;
         this.defaultValue = defaultValue;
-        this.parser = parser;
+        this.validator = validator;
         this.documentation = documentation;
     }
 
@@ -149,6 +151,10 @@ public enum TopicSetting {
         return defaultValue;
     }
 
+    public String describeValidValues() {
+        return validator.validValues();
+    }
+
     public String getDocumentation() {
         return documentation;
     }
@@ -161,34 +167,35 @@ public enum TopicSetting {
     public String normalizeValue(String value) {
         String text = value.strip();
         try {
-            return parser.apply(type == Type.BOOLEAN ? text.toLowerCase(Locale.ROOT) : text);
+            return validator.parser().apply(type == Type.BOOLEAN ? text.toLowerCase(Locale.ROOT) : text);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("Invalid " + settingName + "=" + value + ": " + e.getMessage(), e);
         }
     }
 
-    private static UnaryOperator<String> requireChoice(String reason, String... choices) {
-        return value -> {
+    private static Validator requireChoice(String reason, String... choices) {
+        String validValues = String.join(" or ", choices);
+        return new Validator(validValues, value -> {
             if (!List.of(choices).contains(value)) {
-                throw new IllegalArgumentException(reason + "; valid values: " + String.join(", ", choices));
+                throw new IllegalArgumentException(reason + "; expected " + validValues);
             }
             return value;
-        };
+        });
     }
 
-    private static UnaryOperator<String> requireRange(long minimum, long maximum) {
-        String expectation = "expected an integer from " + minimum + " to " + maximum;
-        return value -> {
+    private static Validator requireRange(long minimum, long maximum) {
+        String validValues = "an integer from " + minimum + " to " + maximum;
+        return new Validator(validValues, value -> {
             long number;
             try {
                 number = Long.parseLong(value);
             } catch (NumberFormatException e) {
-                throw new IllegalArgumentException(expectation, e);
+                throw new IllegalArgumentException("expected " + validValues, e);
             }
             if (number < minimum || number > maximum) {
-                throw new IllegalArgumentException(expectation);
+                throw new IllegalArgumentException("expected " + validValues);
             }
             return Long.toString(number);
-        };
+        });
     }
 }

@@ -1,0 +1,151 @@
+package io.runflat.controller;
+
+import static io.runflat.controller.ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.Endpoint;
+import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.controller.protocol.RegisterBrokerRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BrokerStartupTest {
+    private final TestCluster cluster = new TestCluster(3);
+    private final TestBroker original = cluster.getBroker(1);
+
+    @Test
+    void registersAtOnceWhenPredecessorEndedUnnoticed() {
+        original.process.losePower();
+        TestBroker restarted = cluster.startBroker(1, original.directory.createCopy());
+        cluster.waitUntil(restarted.serving::isDone, 200);
+        assertThat(restarted.getEpoch()).isGreaterThan(original.getEpoch());
+    }
+
+    @Test
+    void returnsSameEpochForRepeatedRegistration() {
+        RegisterBrokerRequest request = new RegisterBrokerRequest(
+                9,
+                42,
+                RegisterBrokerRequest.NO_EPOCH,
+                null,
+                Map.of(),
+                new Endpoint("broker-9", 1),
+                1,
+                List.of(new DirectoryStatus(new DirectoryId(9), DirectoryHealth.HEALTHY, 0)));
+        RegisterBrokerRequest.Response first = cluster.send(request);
+        assertThat(cluster.sendExpectingNoChange(request)).isEqualTo(first);
+        assertThat(cluster.isFenced(9)).isTrue();
+    }
+
+    @Test
+    void stopsDuplicateNodeIdWithoutDisplacingLiveBroker() {
+        int entryCount = cluster.log.committed.size();
+        TestBroker duplicate = startDuplicate(TestCluster.CLUSTER_ID);
+        assertRefusesToStart(duplicate, "Another running broker has node.id=1");
+        assertThat(cluster.log.committed).hasSize(entryCount);
+    }
+
+    @Test
+    void stopsFencedBrokerThatWasReplaced() {
+        original.process.pause();
+        cluster.waitUntil(startDuplicate(TestCluster.CLUSTER_ID).serving::isDone, 2_000);
+        original.process.resume();
+        cluster.waitUntil(() -> !original.fatalErrors.isEmpty(), 1_000);
+        assertThat(original.fatalErrors).singleElement().asString().contains("has registered with node.id=1");
+    }
+
+    @Test
+    void refusesControllerWithOtherClusterId() {
+        assertRefusesToStart(startDuplicate("other"), "this broker has cluster.id=other");
+    }
+
+    @Test
+    void refusesNewFormationAfterAllControllersWereWiped() {
+        long formationId = original.directory.formationId;
+        cluster.restartControllers(new TestLog(cluster.scheduler), TestCluster.CLUSTER_ID);
+        original.process.crash();
+        assertRefusesToStart(cluster.startBroker(1, original.directory.createCopy()), "formation ID");
+
+        cluster.scheduler.runForMs(3_000);
+        assertThat(cluster.getBroker(2).fatalErrors).isEmpty();
+        assertThat(cluster.getBroker(2).lifecycle.getImage().formationId()).isEqualTo(formationId);
+        assertThat(cluster.getImage().brokers()).isEmpty();
+    }
+
+    @Test
+    void refusesControllersThatWereRestoredFromOldDisks() {
+        TestLog oldLog = new TestLog(cluster.scheduler);
+        oldLog.committed.addAll(cluster.log.committed);
+        int oldEntryCount = oldLog.committed.size();
+        cluster.createPartition("newer", 1, 2, 3);
+        oldLog.electLeader(TestCluster.FIRST_CONTROLLER);
+        cluster.restartControllers(oldLog, TestCluster.CLUSTER_ID);
+        original.process.crash();
+
+        assertRefusesToStart(cluster.startBroker(1, original.directory.createCopy()), "restored from old disks");
+        assertThat(oldLog.committed).hasSize(oldEntryCount);
+        assertThat(cluster.getBroker(2).lifecycle.getImage().topicsByName()).containsKey("newer");
+    }
+
+    @Test
+    void keepsIdOfDirectoryThatReachedItsWitness() {
+        advanceSequence(100);
+        cluster.restartBroker(1);
+        assertThat(cluster.getBroker(1).directory.id).isEqualTo(original.directory.id);
+    }
+
+    @Test
+    void replacesIdOfOldCopyByWitnessThatSurvivedFailover() {
+        TestDirectory oldCopy = original.directory.createCopy();
+        advanceSequence(100);
+        original.process.crash();
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        cluster.restartBroker(1, oldCopy);
+
+        assertThat(oldCopy.id).isNotEqualTo(original.directory.id);
+        assertThat(cluster.getImage().brokers().get(1).isAdmissible(oldCopy.id)).isTrue();
+    }
+
+    @Test
+    void keepsWitnessesOfOldAndNewIdAfterIdChange() {
+        TestDirectory firstCopy = original.directory.createCopy();
+        TestDirectory secondCopy = original.directory.createCopy();
+        advanceSequence(100);
+        cluster.restartBroker(1, firstCopy);
+        TestDirectory copyWithNewId = firstCopy.createCopy();
+        advanceSequence(10);
+        cluster.restartBroker(1);
+        assertThat(cluster.getBroker(1).directory.id).isEqualTo(firstCopy.id);
+
+        cluster.restartBroker(1, secondCopy);
+        assertThat(secondCopy.id).isNotEqualTo(original.directory.id);
+        cluster.restartBroker(1, copyWithNewId);
+        assertThat(copyWithNewId.id).isNotEqualTo(firstCopy.id);
+    }
+
+    @Test
+    void stopsWhenEveryDirectoryHasFailed() {
+        TestDirectory directory = cluster.createDirectory();
+        directory.health = DirectoryHealth.FAILED;
+        assertRefusesToStart(cluster.startBroker(4, directory), "Every directory of log.dirs has failed");
+    }
+
+    private void advanceSequence(long durableSequence) {
+        cluster.getBroker(1).directory.durableSequence = durableSequence;
+        cluster.scheduler.runForMs(DEFAULT_WITNESS_INTERVAL_MS + 500);
+    }
+
+    private TestBroker startDuplicate(String clusterId) {
+        return new TestBroker(cluster, 1, clusterId, new Endpoint("duplicate", 9092), cluster.createDirectory());
+    }
+
+    private void assertRefusesToStart(TestBroker broker, String expectedMessage) {
+        cluster.waitUntil(() -> !broker.fatalErrors.isEmpty(), 20_000);
+        assertThat(broker.fatalErrors).singleElement().asString().contains(expectedMessage);
+        assertThat(broker.directory.started).isFalse();
+        assertThat(broker.lifecycle.getImage().version()).isZero();
+    }
+}

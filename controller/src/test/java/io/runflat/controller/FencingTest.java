@@ -1,0 +1,188 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.testkit.SimulatedProcess;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Failure detection, and the elections, handovers and ISR changes that follow from a replica's condition. */
+class FencingTest {
+    private final TestCluster cluster = new TestCluster(3);
+    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+
+    @Test
+    void electsInOneEntryRightAfterLeaderCrash() {
+        int entryCount = cluster.log.committed.size();
+        cluster.getBroker(1).process.crash();
+        cluster.scheduler.runForMs(20);
+
+        assertThat(getPartition().leader()).isEqualTo(2);
+        assertThat(getPartition().leaderEpoch()).isEqualTo(1);
+        assertThat(getPartition().isr()).containsExactly(2, 3);
+        assertThat(cluster.log.committed).hasSize(entryCount + 1);
+    }
+
+    @Test
+    void fencesPausedBrokerAfterSessionTimeoutAndUnfencesItOnResume() {
+        cluster.getBroker(1).process.pause();
+        cluster.scheduler.runForMs(1_200);
+        assertThat(cluster.isFenced(1)).isFalse();
+        cluster.waitUntil(() -> cluster.isFenced(1), 450);
+
+        cluster.getBroker(1).process.resume();
+        cluster.waitUntil(() -> !cluster.isFenced(1), 300);
+        assertThat(getPartition().isr()).containsExactly(2, 3);
+    }
+
+    @Test
+    void keepsMinimumIsrWhenTwoOfThreeBrokersAreFenced() {
+        cluster.getBroker(2).process.pause();
+        cluster.getBroker(3).process.pause();
+        cluster.waitUntil(() -> cluster.isFenced(2) && cluster.isFenced(3), 1_700);
+        assertThat(getPartition().isr()).hasSize(2).contains(1);
+
+        int removed = getPartition().isr().contains(2) ? 3 : 2;
+        cluster.restartBroker(removed);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        assertThat(getPartition().isr()).containsExactly(1, removed);
+    }
+
+    @Test
+    void doesNotFenceLiveBrokerWhoseConnectionsWereReset() {
+        cluster.network.resetConnections(cluster.getBroker(1).endpoint, 1);
+        assertNoChangeFor(3_000);
+    }
+
+    @Test
+    void doesNotFenceBrokersAfterControllerPause() {
+        SimulatedProcess controller = cluster.controllerProcesses.get(TestCluster.FIRST_CONTROLLER);
+        controller.pause();
+        cluster.scheduler.runForMs(20_000);
+        controller.resume();
+        assertNoChangeFor(3_000);
+    }
+
+    @Test
+    void extendsTimeoutWhileAllBrokersAreSilent() {
+        for (int brokerId = 1; brokerId <= 3; brokerId++) {
+            cluster.network.blockLink(
+                    cluster.getBroker(brokerId).endpoint, TestCluster.VOTERS.get(TestCluster.FIRST_CONTROLLER));
+        }
+        assertNoChangeFor(4_000);
+        cluster.network.unblockAllLinks();
+        assertNoChangeFor(5_000);
+    }
+
+    @Test
+    void refusesAdmissionOfFencedOrStoppingBroker() {
+        cluster.changeIsr(partitionId, 1, 2);
+        cluster.scheduler.runUntilComplete(cluster.getBroker(3).lifecycle.shutDown(5_000));
+        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+        cluster.restartBroker(3);
+        cluster.crashBroker(3);
+        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+    }
+
+    @Test
+    void refusesShrinkBelowMinimumAndRemovalOfLeader() {
+        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1)).isEqualTo(ControllerError.INVALID_REQUEST);
+        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 2, 3))
+                .isEqualTo(ControllerError.INVALID_REQUEST);
+        assertThat(getPartition().partitionEpoch()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEGRADED", "FULL"})
+    void drainsLeaderWithImpairedDirectoryBeforeElecting(DirectoryHealth health) {
+        cluster.getBroker(1).directory.health = health;
+        cluster.waitUntil(() -> getPartition().handoverTarget() == 2, 100);
+        assertThat(getPartition().leader()).isEqualTo(1);
+
+        assertThat(cluster.sendProposal(partitionId, Action.COMPLETE_HANDOVER, 1, 2, 3))
+                .isEqualTo(ControllerError.NONE);
+        assertThat(getPartition().leader()).isEqualTo(2);
+        assertThat(getPartition().isr()).containsExactly(2, 3);
+        assertThat(getPartition().handoverTarget()).isEqualTo(PartitionInfo.NO_BROKER);
+    }
+
+    @Test
+    void electsHealthyReplicaWithoutHandoverWhenDirectoryFails() {
+        cluster.changeIsr(partitionId, 1, 3);
+        cluster.getBroker(1).directory.health = DirectoryHealth.FAILED;
+        cluster.waitUntil(() -> getPartition().leader() == 3, 100);
+        assertThat(getPartition().isr()).containsExactly(1, 3);
+    }
+
+    @Test
+    void cancelsHandoverWhenNoHealthyTargetRemains() {
+        cluster.changeIsr(partitionId, 1, 2);
+        cluster.getBroker(1).directory.health = DirectoryHealth.DEGRADED;
+        cluster.waitUntil(() -> getPartition().handoverTarget() == 2, 100);
+        cluster.crashBroker(2);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(getPartition().leader()).isEqualTo(1);
+        assertThat(getPartition().handoverTarget()).isEqualTo(PartitionInfo.NO_BROKER);
+    }
+
+    @Test
+    void completesShutdownOnlyAfterLeadershipMovedEvenIfLeaderDoesNotDrain() {
+        CompletableFuture<Void> shutdown = cluster.getBroker(1).lifecycle.shutDown(5_000);
+        cluster.waitUntil(shutdown::isDone, 700);
+        assertThat(getPartition().leader()).isEqualTo(2);
+        assertThat(getPartition().isr()).containsExactly(2, 3);
+
+        cluster.getBroker(1).lifecycle.close();
+        cluster.waitUntil(() -> cluster.isFenced(1), 50);
+    }
+
+    @Test
+    void returnsLeadershipToPreferredReplicaOnceItIsStableInTheIsr() {
+        cluster.restartBroker(1);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        cluster.scheduler.runForMs(1_500);
+        assertThat(getPartition().leader()).isEqualTo(2);
+        cluster.waitUntil(() -> getPartition().leader() == 1, 2_000);
+    }
+
+    @Test
+    void answersPreferredElectionAfterTheHandover() {
+        cluster.restartBroker(1);
+        ElectLeadersRequest request = new ElectLeadersRequest(
+                ElectLeadersRequest.Type.PREFERRED, List.of(new ElectLeadersRequest.Target(partitionId, 1)), false);
+        assertThat(cluster.send(request).results().getFirst().outcome().error())
+                .isEqualTo(ControllerError.PREFERRED_LEADER_NOT_AVAILABLE);
+
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        assertThat(cluster.send(request).results().getFirst().outcome().isSuccess())
+                .isTrue();
+        assertThat(cluster.getBroker(3)
+                        .lifecycle
+                        .getImage()
+                        .findPartition(partitionId)
+                        .leader())
+                .isEqualTo(1);
+    }
+
+    private void assertNoChangeFor(long durationMs) {
+        int entryCount = cluster.log.committed.size();
+        cluster.scheduler.runForMs(durationMs);
+        assertThat(cluster.log.committed).hasSize(entryCount);
+    }
+
+    private PartitionInfo getPartition() {
+        return cluster.getPartition(partitionId);
+    }
+}

@@ -1,0 +1,136 @@
+package io.runflat.controller;
+
+import static io.runflat.controller.ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
+import io.runflat.metadata.PartitionInfo;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryElectionTest {
+    private final TestCluster cluster = new TestCluster(3);
+    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+
+    @Test
+    void removesRestartedBrokerFromIsrEvenAsLastMember() {
+        restartAllBrokers();
+        assertThat(getPartition().isr()).isEmpty();
+        assertThat(getPartition().leader()).isEqualTo(PartitionInfo.NO_BROKER);
+        assertThat(getPartition().recovering()).isTrue();
+    }
+
+    @Test
+    void electsHighestEpochThenOffsetOnceAllReplicasAnswered() {
+        restartAllBrokers();
+        int recoveryEpoch = getPartition().leaderEpoch();
+        cluster.reportPosition(partitionId, 1, 0, 900);
+        cluster.reportPosition(partitionId, 2, 1, 500);
+        assertThat(getPartition().recovering()).isTrue();
+        cluster.reportPosition(partitionId, 3, 1, 501);
+
+        assertThat(getPartition().leader()).isEqualTo(3);
+        assertThat(getPartition().isr()).containsExactly(3);
+        assertThat(getPartition().leaderEpoch()).isEqualTo(recoveryEpoch + 1);
+        assertThat(getPartition().forcedElectionEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void electsFromTwoIntactAnswersOnlyAfterTheWait() {
+        restartAllBrokers();
+        cluster.reportPosition(partitionId, 1, 0, 5);
+        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
+        cluster.reportPosition(partitionId, 2, 0, 6);
+        cluster.scheduler.runForMs(DEFAULT_RECOVERY_WAIT_MS - 200);
+        assertThat(getPartition().recovering()).isTrue();
+        cluster.waitUntil(() -> getPartition().leader() == 2, 400);
+    }
+
+    @Test
+    void doesNotCountAnswerFromWipedDirectory() {
+        restartAllBrokers();
+        cluster.restartBroker(2, cluster.createDirectory());
+        cluster.reportPosition(partitionId, 1, 0, 5);
+        cluster.reportPosition(partitionId, 2, LogPosition.NO_EPOCH, 0);
+        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
+        assertThat(getPartition().recovering()).isTrue();
+
+        cluster.reportPosition(partitionId, 3, 0, 9);
+        assertThat(getPartition().leader()).isEqualTo(3);
+    }
+
+    @Test
+    void voidsAnswerWhenItsBrokerRegistersAgain() {
+        restartAllBrokers();
+        cluster.reportPosition(partitionId, 1, 0, 900);
+        cluster.restartBroker(1);
+        cluster.reportPosition(partitionId, 2, 0, 500);
+        cluster.reportPosition(partitionId, 3, 0, 400);
+        assertThat(getPartition().recovering()).isTrue();
+
+        cluster.reportPosition(partitionId, 1, 0, 450);
+        assertThat(getPartition().leader()).isEqualTo(2);
+    }
+
+    @Test
+    void electsFencedIsrMemberThatResumesWithoutRestart() {
+        cluster.changeIsr(partitionId, 1, 2);
+        cluster.crashBroker(1);
+        cluster.getBroker(2).process.pause();
+        cluster.waitUntil(() -> getPartition().recovering(), 2_000);
+        cluster.getBroker(2).process.resume();
+        cluster.waitUntil(() -> getPartition().leader() == 2, 300);
+        assertThat(getPartition().recovering()).isFalse();
+    }
+
+    @Test
+    void staysOfflineWithTwoWipedDirectoriesUntilElectionIsForced() {
+        cluster.restartBroker(1, cluster.createDirectory());
+        cluster.restartBroker(2, cluster.createDirectory());
+        cluster.restartBroker(3);
+        assertThat(cluster.sendExpectingNoChange(createForcedElection(false))
+                        .results()
+                        .getFirst()
+                        .outcome()
+                        .error())
+                .isEqualTo(ControllerError.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+        cluster.reportPosition(partitionId, 1, LogPosition.NO_EPOCH, 0);
+        cluster.reportPosition(partitionId, 2, LogPosition.NO_EPOCH, 0);
+        cluster.reportPosition(partitionId, 3, 0, 7);
+        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
+
+        ElectLeadersRequest.Result preview = cluster.sendExpectingNoChange(createForcedElection(true))
+                .results()
+                .getFirst();
+        assertThat(preview.leader()).isEqualTo(3);
+        assertThat(preview.mayLoseRecords()).isTrue();
+        assertThat(preview.replicas())
+                .containsExactly(
+                        new ReplicaPosition(1, LogPosition.EMPTY, false),
+                        new ReplicaPosition(2, LogPosition.EMPTY, false),
+                        new ReplicaPosition(3, new LogPosition(0, 7), true));
+
+        cluster.send(createForcedElection(false));
+        assertThat(getPartition().leader()).isEqualTo(3);
+        assertThat(getPartition().forcedElectionEpoch())
+                .isEqualTo(getPartition().leaderEpoch());
+    }
+
+    private ElectLeadersRequest createForcedElection(boolean dryRun) {
+        ElectLeadersRequest.Target target =
+                new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());
+        return new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), dryRun);
+    }
+
+    private void restartAllBrokers() {
+        List.of(1, 2, 3).forEach(cluster::restartBroker);
+    }
+
+    private PartitionInfo getPartition() {
+        return cluster.getPartition(partitionId);
+    }
+}

@@ -1,0 +1,186 @@
+package io.runflat.controller;
+
+import static io.runflat.controller.protocol.ControllerError.INELIGIBLE_REPLICA;
+import static io.runflat.controller.protocol.ControllerError.STALE_BROKER_EPOCH;
+import static io.runflat.controller.protocol.ControllerError.STALE_LEADER_EPOCH;
+import static io.runflat.controller.protocol.ControllerError.STALE_PARTITION_EPOCH;
+import static io.runflat.controller.protocol.ControllerError.UNKNOWN_TOPIC_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.CreatePartitionsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** P4: a request that was valid when it was created arrives after a newer decision, and changes nothing. */
+class StaleRequestTest {
+    private final TestCluster cluster = new TestCluster(3);
+    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesProposalWithStalePartitionEpoch(Action action) {
+        AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        assertRefused(delayed, STALE_PARTITION_EPOCH);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesProposalWithStaleLeaderEpoch(Action action) {
+        AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
+        cluster.crashBroker(1);
+        assertRefused(delayed, STALE_LEADER_EPOCH);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesProposalWithStaleBrokerEpoch(Action action) {
+        AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
+        cluster.restartBroker(1);
+        assertRefused(delayed, STALE_BROKER_EPOCH);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesProposalForDeletedTopic(Action action) {
+        AlterPartitionsRequest delayed = cluster.createProposal(partitionId, action, 1, 2);
+        recreateTopic();
+        assertRefused(delayed, UNKNOWN_TOPIC_ID);
+    }
+
+    @Test
+    void refusesRetryOfAppliedProposal() {
+        cluster.changeIsr(partitionId, 1, 2);
+        AlterPartitionsRequest expansion = cluster.createProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3);
+        cluster.send(expansion);
+        assertRefused(expansion, STALE_PARTITION_EPOCH);
+        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void refusesAdmissionOfFollowerThatRestartedSinceItCaughtUp() {
+        cluster.changeIsr(partitionId, 1, 2);
+        AlterPartitionsRequest delayed = cluster.createProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3);
+        cluster.restartBroker(3);
+        assertRefused(delayed, INELIGIBLE_REPLICA);
+    }
+
+    @Test
+    void refusesAdminRequestsForDeletedTopic() {
+        recreateTopic();
+        AlterTopicConfigsRequest.Change change =
+                new AlterTopicConfigsRequest.Change("retention.ms", AlterTopicConfigsRequest.Operation.SET, "1");
+        List<ControllerRequest<Outcome.Response>> requests = List.of(
+                new DeleteTopicsRequest(List.of(partitionId.topicId())),
+                new CreatePartitionsRequest(
+                        List.of(new CreatePartitionsRequest.Topic(partitionId.topicId(), 2, List.of())), false),
+                new AlterTopicConfigsRequest(
+                        List.of(new AlterTopicConfigsRequest.Topic(partitionId.topicId(), List.of(change), false)),
+                        false),
+                new AlterReassignmentsRequest(
+                        List.of(new AlterReassignmentsRequest.Reassignment(partitionId, List.of(3, 2))), true));
+        for (ControllerRequest<Outcome.Response> request : requests) {
+            assertThat(cluster.sendExpectingNoChange(request).outcomes())
+                    .extracting(Outcome::error)
+                    .containsExactly(UNKNOWN_TOPIC_ID);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesElectionWithStaleLeaderEpochOrDeletedTopic(ElectLeadersRequest.Type type) {
+        ElectLeadersRequest delayed =
+                new ElectLeadersRequest(type, List.of(new ElectLeadersRequest.Target(partitionId, 0)), false);
+        cluster.restartBroker(1);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        assertThat(cluster.sendExpectingNoChange(delayed)
+                        .results()
+                        .getFirst()
+                        .outcome()
+                        .error())
+                .isEqualTo(STALE_LEADER_EPOCH);
+        recreateTopic();
+        assertThat(cluster.sendExpectingNoChange(delayed)
+                        .results()
+                        .getFirst()
+                        .outcome()
+                        .error())
+                .isEqualTo(UNKNOWN_TOPIC_ID);
+    }
+
+    @Test
+    void ignoresRecoveryAnswerWithStaleEpochOrDeletedTopic() {
+        PartitionId single = cluster.createPartition("single", 1);
+        cluster.restartBroker(1);
+        ReportPositionsRequest oldIncarnation = cluster.createAnswer(single, 1, LogPosition.EMPTY);
+        cluster.restartBroker(1);
+        assertThat(cluster.sendExpectingNoChange(oldIncarnation).error()).isEqualTo(STALE_BROKER_EPOCH);
+
+        List<ReportPositionsRequest.Answer> oldElection =
+                cluster.createAnswer(single, 1, LogPosition.EMPTY).answers();
+        cluster.reportPosition(single, 1, 0, 0);
+        cluster.restartBroker(1);
+        cluster.sendExpectingNoChange(
+                new ReportPositionsRequest(1, cluster.getBroker(1).getEpoch(), oldElection));
+        assertThat(cluster.getPartition(single).recovering()).isTrue();
+
+        ReportPositionsRequest oldTopic = cluster.createAnswer(single, 1, LogPosition.EMPTY);
+        cluster.send(new DeleteTopicsRequest(List.of(single.topicId())));
+        cluster.createPartition("single", 1);
+        cluster.sendExpectingNoChange(oldTopic);
+    }
+
+    @Test
+    void refusesProducerIdsForStaleBrokerEpoch() {
+        AllocateProducerIdsRequest delayed =
+                new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch());
+        cluster.restartBroker(1);
+        assertThat(cluster.sendExpectingNoChange(delayed).error()).isEqualTo(STALE_BROKER_EPOCH);
+    }
+
+    @Test
+    void refusesDelayedRegistrationOfOlderIncarnation() {
+        TestBroker broker = cluster.getBroker(1);
+        RegisterBrokerRequest delayed = new RegisterBrokerRequest(
+                1,
+                42,
+                broker.getEpoch(),
+                null,
+                Map.of(),
+                broker.endpoint,
+                1,
+                List.of(new DirectoryStatus(broker.directory.id, DirectoryHealth.HEALTHY, 0)));
+        cluster.restartBroker(1);
+        assertThat(cluster.sendExpectingNoChange(delayed).error()).isEqualTo(STALE_BROKER_EPOCH);
+        cluster.crashBroker(1);
+        assertThat(cluster.sendExpectingNoChange(delayed).error()).isEqualTo(STALE_BROKER_EPOCH);
+    }
+
+    private void recreateTopic() {
+        cluster.send(new DeleteTopicsRequest(List.of(partitionId.topicId())));
+        cluster.createPartition("topic", 1, 2, 3);
+    }
+
+    private void assertRefused(AlterPartitionsRequest request, ControllerError expected) {
+        assertThat(cluster.sendExpectingNoChange(request).errors()).containsExactly(expected);
+    }
+}

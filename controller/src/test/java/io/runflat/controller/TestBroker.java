@@ -1,0 +1,60 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.Endpoint;
+import io.runflat.controller.client.BrokerIdentity;
+import io.runflat.controller.client.BrokerLifecycle;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.testkit.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A process with the production {@link BrokerLifecycle} and no replicas. The test sends their requests. */
+final class TestBroker {
+    final Endpoint endpoint;
+    final TestDirectory directory;
+    final SimulatedProcess process;
+    final BrokerLifecycle lifecycle;
+    final CompletableFuture<Void> serving;
+    final List<String> fatalErrors = new ArrayList<>();
+    private final int brokerId;
+    private long lastVersion;
+    long applyDelayMs;
+
+    TestBroker(TestCluster cluster, int brokerId, String clusterId, Endpoint endpoint, TestDirectory directory) {
+        this.brokerId = brokerId;
+        this.endpoint = endpoint;
+        this.directory = directory;
+        process = cluster.scheduler.createProcess(endpoint.host());
+        lifecycle = new BrokerLifecycle(
+                new BrokerIdentity(brokerId, clusterId, null, Map.of("PLAINTEXT", endpoint), endpoint, 1),
+                TestCluster.VOTERS,
+                process.createLoop("control"),
+                cluster.network.createTransport(process, endpoint),
+                List.of(directory),
+                cluster.scheduler.createRandom(),
+                fatalErrors::add);
+        serving = lifecycle.start(List.of((image, onApplied) -> {
+            checkListenerContract(image);
+            cluster.scheduler.scheduleMs(applyDelayMs, onApplied);
+        }));
+    }
+
+    private void checkListenerContract(ClusterImage image) {
+        assertThat(image.version()).isGreaterThan(lastVersion);
+        if (directory.health != DirectoryHealth.FAILED) {
+            assertThat(directory.metadataVersion).isEqualTo(image.version());
+        }
+        assertThat(image.brokers().get(brokerId).epoch()).isEqualTo(getEpoch());
+        assertThat(directory.started).isTrue();
+        lastVersion = image.version();
+    }
+
+    long getEpoch() {
+        return lifecycle.getBrokerEpoch();
+    }
+}

@@ -1,0 +1,216 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.client.ControllerClient;
+import io.runflat.controller.protocol.AlterPartitionsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.testkit.SimulatedProcess;
+import io.runflat.testkit.SimulationScheduler;
+import io.runflat.testkit.network.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Three production controllers and some {@link TestBroker}s on simulated time. */
+final class TestCluster {
+    static final String CLUSTER_ID = "test-cluster";
+    static final int FIRST_CONTROLLER = 1001;
+    static final int SECOND_CONTROLLER = 1002;
+    static final Endpoint CLIENT_ENDPOINT = new Endpoint("client", 1);
+    static final SortedMap<Integer, Endpoint> VOTERS = new TreeMap<>(Map.of(
+            FIRST_CONTROLLER,
+            new Endpoint("controller-1", 9093),
+            SECOND_CONTROLLER,
+            new Endpoint("controller-2", 9093),
+            1003,
+            new Endpoint("controller-3", 9093)));
+
+    final SimulationScheduler scheduler = new SimulationScheduler(1);
+    final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
+    final List<String> controllerErrors = new ArrayList<>();
+    TestLog log = new TestLog(scheduler);
+    private final Map<Integer, Controller> controllers = new TreeMap<>();
+    private final Map<Integer, TestBroker> brokers = new TreeMap<>();
+    private final EventLoop clientLoop;
+    private final ControllerClient client;
+    private int leaderId;
+
+    /** The brokers have the IDs 1 to {@code brokerCount}. */
+    TestCluster(int brokerCount) {
+        restartControllers(log, CLUSTER_ID);
+        SimulatedProcess clientProcess = scheduler.createProcess("client");
+        clientLoop = clientProcess.createLoop("main");
+        client = new ControllerClient(VOTERS, clientLoop, network.createTransport(clientProcess, CLIENT_ENDPOINT));
+        client.start();
+        for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
+            startBroker(brokerId, createDirectory());
+        }
+        waitUntil(() -> brokers.values().stream().allMatch(broker -> broker.serving.isDone()), 1_000);
+        scheduler.runForMs(100);
+    }
+
+    void restartControllers(TestLog newLog, String clusterId) {
+        controllerProcesses.values().forEach(SimulatedProcess::crash);
+        log = newLog;
+        VOTERS.forEach((nodeId, endpoint) -> {
+            SimulatedProcess process = scheduler.createProcess(endpoint.host());
+            EventLoop loop = process.createLoop("main");
+            Controller controller = new Controller(
+                    ControllerConfig.createDefault(nodeId, clusterId, VOTERS),
+                    loop,
+                    network.createTransport(process, endpoint),
+                    log.createMember(nodeId, loop),
+                    scheduler.createRandom(),
+                    controllerErrors::add);
+            controller.start();
+            controllerProcesses.put(nodeId, process);
+            controllers.put(nodeId, controller);
+        });
+        electController(FIRST_CONTROLLER);
+    }
+
+    List<TestLog.Entry> electController(int nodeId) {
+        leaderId = nodeId;
+        return log.electLeader(nodeId);
+    }
+
+    Controller getController(int nodeId) {
+        return controllers.get(nodeId);
+    }
+
+    TestDirectory createDirectory() {
+        return new TestDirectory(scheduler.createRandom());
+    }
+
+    TestBroker getBroker(int brokerId) {
+        return brokers.get(brokerId);
+    }
+
+    TestBroker startBroker(int brokerId, TestDirectory directory) {
+        Endpoint endpoint = new Endpoint("broker-" + brokerId, 9092);
+        brokers.put(brokerId, new TestBroker(this, brokerId, CLUSTER_ID, endpoint, directory));
+        return getBroker(brokerId);
+    }
+
+    void crashBroker(int brokerId) {
+        getBroker(brokerId).process.crash();
+        waitUntil(() -> isFenced(brokerId), 100);
+    }
+
+    void restartBroker(int brokerId) {
+        restartBroker(brokerId, getBroker(brokerId).directory.createCopy());
+    }
+
+    void restartBroker(int brokerId, TestDirectory directory) {
+        getBroker(brokerId).process.crash();
+        waitUntil(startBroker(brokerId, directory).serving::isDone, 1_000);
+    }
+
+    void waitUntil(BooleanSupplier condition, long timeoutMs) {
+        scheduler.runUntil(condition, timeoutMs);
+    }
+
+    /** Returns the metadata that the leader of the log has committed. */
+    ClusterImage getImage() {
+        return getController(leaderId).getImage();
+    }
+
+    PartitionInfo getPartition(PartitionId partitionId) {
+        return getImage().findPartition(partitionId);
+    }
+
+    boolean isFenced(int brokerId) {
+        return getImage().brokers().get(brokerId).fenced();
+    }
+
+    <R> CompletableFuture<R> sendAsync(ControllerRequest<R> request) {
+        CompletableFuture<R> response = new CompletableFuture<>();
+        client.send(request, 20_000, clientLoop, response::complete);
+        return response;
+    }
+
+    <R> R send(ControllerRequest<R> request) {
+        return scheduler.runUntilComplete(sendAsync(request));
+    }
+
+    /** Asserts that {@code request} adds no entry to the log. */
+    <R> R sendExpectingNoChange(ControllerRequest<R> request) {
+        ClusterImage imageBefore = getImage();
+        int entryCount = log.committed.size();
+        R response = send(request);
+        scheduler.runForMs(20);
+        assertThat(log.committed).hasSize(entryCount);
+        assertThat(getImage()).isEqualTo(imageBefore);
+        return response;
+    }
+
+    static CreateTopicsRequest createTopicRequest(String name, Integer... replicas) {
+        CreateTopicsRequest.Topic topic =
+                new CreateTopicsRequest.Topic(name, -1, -1, List.of(List.of(replicas)), Map.of());
+        return new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false);
+    }
+
+    /** Creates a topic with one partition. */
+    PartitionId createPartition(String name, Integer... replicas) {
+        return new PartitionId(
+                send(createTopicRequest(name, replicas))
+                        .results()
+                        .getFirst()
+                        .topic()
+                        .topicId(),
+                0);
+    }
+
+    /** Creates the request that the current leader would send now. */
+    AlterPartitionsRequest createProposal(PartitionId partitionId, Action action, Integer... isr) {
+        PartitionInfo partition = getPartition(partitionId);
+        List<Admission> admissions = List.of(isr).stream()
+                .filter(id -> !partition.isr().contains(id))
+                .map(id -> new Admission(id, getBroker(id).getEpoch(), getBroker(id).directory.id))
+                .toList();
+        Proposal proposal = new Proposal(
+                partitionId, partition.leaderEpoch(), partition.partitionEpoch(), action, List.of(isr), admissions);
+        return new AlterPartitionsRequest(
+                partition.leader(), getBroker(partition.leader()).getEpoch(), List.of(proposal));
+    }
+
+    ControllerError sendProposal(PartitionId partitionId, Action action, Integer... isr) {
+        return send(createProposal(partitionId, action, isr)).errors().getFirst();
+    }
+
+    void changeIsr(PartitionId partitionId, Integer... isr) {
+        assertThat(sendProposal(partitionId, Action.CHANGE_ISR, isr)).isEqualTo(ControllerError.NONE);
+    }
+
+    ReportPositionsRequest createAnswer(PartitionId partitionId, int brokerId, LogPosition position) {
+        TestBroker broker = getBroker(brokerId);
+        ReportPositionsRequest.Answer answer = new ReportPositionsRequest.Answer(
+                partitionId, getPartition(partitionId).leaderEpoch(), broker.directory.id, position);
+        return new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer));
+    }
+
+    void reportPosition(PartitionId partitionId, int brokerId, int epoch, long offset) {
+        assertThat(send(createAnswer(partitionId, brokerId, new LogPosition(epoch, offset)))
+                        .error())
+                .isEqualTo(ControllerError.NONE);
+    }
+}

@@ -1,0 +1,96 @@
+package io.runflat.controller;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.LogStore;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** A directory without logs, whose state the test sets. */
+final class TestDirectory implements DataDirectory {
+    private final RandomGenerator random;
+    DirectoryId id;
+    DirectoryHealth health = DirectoryHealth.HEALTHY;
+    long formationId;
+    long metadataVersion;
+    long durableSequence;
+    boolean started;
+
+    TestDirectory(RandomGenerator random) {
+        this.random = random;
+        this.id = DirectoryId.generate(random);
+    }
+
+    /** Returns the directory as a new process would find it now. */
+    TestDirectory createCopy() {
+        TestDirectory copy = new TestDirectory(random);
+        copy.id = id;
+        copy.formationId = formationId;
+        copy.metadataVersion = metadataVersion;
+        copy.durableSequence = durableSequence;
+        return copy;
+    }
+
+    @Override
+    public Path getPath() {
+        return Path.of("data");
+    }
+
+    @Override
+    public DirectoryId getId() {
+        return id;
+    }
+
+    @Override
+    public long getFormationId() {
+        return formationId;
+    }
+
+    @Override
+    public long getMetadataVersion() {
+        return metadataVersion;
+    }
+
+    @Override
+    public long getDurableSequence() {
+        return durableSequence;
+    }
+
+    @Override
+    public DirectoryHealth getHealth() {
+        return health;
+    }
+
+    @Override
+    public CompletableFuture<Void> replaceId() {
+        if (started) {
+            throw new IllegalStateException("replaceId was called after start");
+        }
+        id = DirectoryId.generate(random);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> start(long newFormationId) {
+        formationId = newFormationId;
+        started = true;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void recordMetadataVersion(long version) {
+        metadataVersion = version;
+    }
+
+    @Override
+    public LogStore getLogStore(int shardIndex) {
+        throw new UnsupportedOperationException("The controller protocol does not use logs");
+    }
+
+    @Override
+    public CompletableFuture<Void> close() {
+        return CompletableFuture.completedFuture(null);
+    }
+}

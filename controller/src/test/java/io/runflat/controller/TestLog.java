@@ -1,0 +1,132 @@
+package io.runflat.controller;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.testkit.SimulationScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A consensus log whose leader and commits the test controls. */
+final class TestLog {
+    private static final long COMMIT_LATENCY_MS = 5;
+
+    record Entry(long term, byte[] bytes) {}
+
+    private final SimulationScheduler scheduler;
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final List<Entry> uncommitted = new ArrayList<>();
+    final List<Entry> committed = new ArrayList<>();
+    private long term;
+    private int leaderId = MetadataLog.NO_LEADER;
+    private boolean commitsStalled;
+
+    TestLog(SimulationScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    Member createMember(int nodeId, EventLoop loop) {
+        Member member = new Member(loop);
+        members.put(nodeId, member);
+        return member;
+    }
+
+    Member getMember(int nodeId) {
+        return members.get(nodeId);
+    }
+
+    /** Returns the uncommitted entries, which the election discards. */
+    List<Entry> electLeader(int nodeId) {
+        List<Entry> discarded = List.copyOf(uncommitted);
+        uncommitted.clear();
+        commitsStalled = false;
+        term++;
+        leaderId = nodeId;
+        members.values().forEach(Member::scheduleDelivery);
+        return discarded;
+    }
+
+    void setCommitsStalled(boolean stalled) {
+        commitsStalled = stalled;
+        commitEntries();
+    }
+
+    void appendInCurrentTerm(byte[] bytes) {
+        uncommitted.add(new Entry(term, bytes));
+        scheduler.scheduleMs(COMMIT_LATENCY_MS, this::commitEntries);
+    }
+
+    private void commitEntries() {
+        if (!commitsStalled) {
+            committed.addAll(uncommitted);
+            uncommitted.clear();
+            members.values().forEach(Member::scheduleDelivery);
+        }
+    }
+
+    final class Member implements MetadataLog {
+        final Map<Integer, Position> witnesses = new TreeMap<>();
+        private final EventLoop loop;
+        private Listener listener;
+        private int deliveredCount;
+        private long deliveredTerm;
+        private boolean isolated;
+
+        Member(EventLoop loop) {
+            this.loop = loop;
+        }
+
+        /** The member keeps its role but learns nothing more. */
+        void isolate() {
+            isolated = true;
+        }
+
+        void installSnapshotOf(Member source) {
+            deliveredCount = source.deliveredCount;
+            Position position = new Position(committed.get(deliveredCount - 1).term(), deliveredCount - 1);
+            listener.onSnapshot(position, source.listener.createSnapshot());
+            isolated = false;
+        }
+
+        private void scheduleDelivery() {
+            loop.execute(() -> {
+                if (listener == null || isolated) {
+                    return;
+                }
+                for (; deliveredCount < committed.size(); deliveredCount++) {
+                    Entry entry = committed.get(deliveredCount);
+                    listener.onCommit(new Position(entry.term(), deliveredCount), entry.bytes());
+                }
+                if (deliveredTerm < term) {
+                    deliveredTerm = term;
+                    listener.onLeaderChange(term, leaderId);
+                }
+            });
+        }
+
+        @Override
+        public void start(Listener newListener) {
+            listener = newListener;
+            scheduleDelivery();
+        }
+
+        @Override
+        public void append(long entryTerm, byte[] entry) {
+            if (entryTerm == term) {
+                appendInCurrentTerm(entry);
+            }
+        }
+
+        @Override
+        public void addBrokerWitness(int brokerId, Position position) {
+            witnesses.put(brokerId, position);
+        }
+
+        @Override
+        public void close() {
+            isolated = true;
+        }
+    }
+}
