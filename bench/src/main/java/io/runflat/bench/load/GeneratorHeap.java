@@ -22,7 +22,9 @@ final class GeneratorHeap {
             double historyBytes = (double) options.estimateProducedBytes() / options.recordSize * Integer.BYTES;
             double fetchedBytes = 2.0 * options.getBytesPerSecond() * options.groupCount;
             long targetBytes = (long) (BASE_BYTES + (historyBytes + fetchedBytes) / options.shardCount);
-            vm.setVMOption(OPTION, Long.toString(Math.min(targetBytes, Runtime.getRuntime().maxMemory() / 2)));
+            vm.setVMOption(
+                    OPTION,
+                    Long.toString(Math.min(targetBytes, Runtime.getRuntime().maxMemory() / 2)));
         }
     }
 }

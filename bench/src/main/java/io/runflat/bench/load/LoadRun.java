@@ -40,7 +40,8 @@ public final class LoadRun {
     }
 
     /** Prints progress and returns the report. Throws only if the load could not be applied. */
-    public RunReport runLoad() { GeneratorHeap.limitHeapGrowth(options);
+    public RunReport runLoad() {
+        GeneratorHeap.limitHeapGrowth(options);
         try (TopicAdmin admin = new TopicAdmin(context.clients(), history.getSettings());
                 Producers producers = new Producers(context);
                 TailGroups groups = new TailGroups(context);
