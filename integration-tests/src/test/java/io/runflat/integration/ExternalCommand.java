@@ -1,0 +1,70 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.bench.Waits;
+import io.runflat.bench.cluster.RunflatLauncher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A child process whose output goes to files. Closing it kills it. */
+final class ExternalCommand implements AutoCloseable {
+    static final Path LAUNCHER = RunflatLauncher.findLauncher().executable();
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(4);
+
+    private final List<String> command;
+    private final Path outputFile;
+    private final Path errorFile;
+    private final Process process;
+
+    /** An argument that is a list contributes each of its elements. */
+    ExternalCommand(Path directory, Object... arguments) throws IOException {
+        command = flattenArguments(List.of(arguments)).toList();
+        outputFile = Files.createTempFile(directory, "command", ".out");
+        errorFile = Files.createTempFile(directory, "command", ".err");
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectOutput(outputFile.toFile())
+                .redirectError(errorFile.toFile());
+        builder.environment().put("RUNFLAT_OPTS", String.join(" ", TestCluster.JVM_OPTIONS));
+        process = builder.start();
+        process.getOutputStream().close();
+    }
+
+    /** Returns the standard output of a command that must succeed. */
+    static String runCommand(Path directory, Object... arguments) throws IOException {
+        try (ExternalCommand command = new ExternalCommand(directory, arguments)) {
+            return command.expectExitCode(0).readOutput();
+        }
+    }
+
+    ExternalCommand expectExitCode(int expectedCode) throws IOException {
+        boolean hasExited = Waits.waitUntilExit(process, TIMEOUT);
+        assertThat(hasExited ? process.exitValue() : null)
+                .as("exit code of %s%n%s%s", command, readOutput(), readErrors())
+                .isEqualTo(expectedCode);
+        return this;
+    }
+
+    String readOutput() throws IOException {
+        return Files.readString(outputFile);
+    }
+
+    String readErrors() throws IOException {
+        return Files.readString(errorFile);
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly();
+    }
+
+    private static Stream<String> flattenArguments(Object argument) {
+        return argument instanceof List<?> list ? list.stream().flatMap(ExternalCommand::flattenArguments) : Stream.of(argument.toString());
+    }
+}

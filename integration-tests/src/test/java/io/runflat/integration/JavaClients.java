@@ -1,0 +1,84 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.bench.Waits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Kafka's Java clients with their default settings. */
+record JavaClients(String bootstrapServers) {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    static List<String> createValues(int valueCount) {
+        return IntStream.range(0, valueCount).mapToObj(index -> "value-" + index).toList();
+    }
+
+    Admin createAdmin() {
+        return Admin.create(addBootstrapServers(Map.of()));
+    }
+
+    KafkaProducer<String, String> createProducer(Map<String, Object> settings) {
+        return new KafkaProducer<>(addBootstrapServers(settings), new StringSerializer(), new StringSerializer());
+    }
+
+    KafkaConsumer<String, String> createConsumer(String groupId) {
+        return new KafkaConsumer<>(
+                addBootstrapServers(Map.of("group.id", groupId, "auto.offset.reset", "earliest")),
+                new StringDeserializer(),
+                new StringDeserializer());
+    }
+
+    void createTopic(NewTopic topic) throws ExecutionException, InterruptedException {
+        try (Admin admin = createAdmin()) {
+            admin.createTopics(List.of(topic)).all().get();
+        }
+    }
+
+    void produceValues(String topic, List<String> values, Map<String, Object> settings)
+            throws ExecutionException, InterruptedException {
+        try (KafkaProducer<String, String> producer = createProducer(settings)) {
+            List<Future<RecordMetadata>> results = values.stream()
+                    .map(value -> producer.send(new ProducerRecord<>(topic, value, value)))
+                    .toList();
+            for (Future<RecordMetadata> result : results) {
+                result.get();
+            }
+        }
+    }
+
+    /** Reads at least {@code valueCount} values from the group's position, and commits. */
+    List<String> consumeValues(String topic, String groupId, int valueCount) {
+        List<String> values = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = createConsumer(groupId)) {
+            consumer.subscribe(List.of(topic));
+            Waits.waitUntil(TIMEOUT, () -> {
+                consumer.poll(Duration.ofMillis(200)).forEach(record -> values.add(record.value()));
+                return values.size() >= valueCount;
+            });
+            assertThat(values).hasSizeGreaterThanOrEqualTo(valueCount);
+            consumer.commitSync();
+        }
+        return values;
+    }
+
+    private Map<String, Object> addBootstrapServers(Map<String, Object> settings) {
+        Map<String, Object> result = new HashMap<>(settings);
+        result.put("bootstrap.servers", bootstrapServers);
+        return result;
+    }
+}
