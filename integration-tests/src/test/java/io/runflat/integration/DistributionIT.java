@@ -22,11 +22,13 @@ class DistributionIT {
         Path home = Files.createDirectory(directory.resolve("path with spaces"));
         runCommand(home, "tar", "--strip-components=1", "-xzf", System.getProperty("runflat.archive"));
         Path launcher = Files.createSymbolicLink(directory.resolve("runflat"), Path.of("path with spaces/bin/runflat"));
-        List<Object> start = List.of(launcher, "cluster", "start", "--dir=data", "--brokers=1", "--controllers=1", "--base-port=0");
+        List<Object> start =
+                List.of(launcher, "cluster", "start", "--dir=data", "--brokers=1", "--controllers=1", "--base-port=0");
         List<Object> stop = List.of(launcher, "cluster", "stop", "--dir=data");
         List<String> values = JavaClients.createValues(200);
         try {
-            JavaClients clients = new JavaClients(runCommand(home, start).lines().toList().getLast());
+            JavaClients clients =
+                    new JavaClients(runCommand(home, start).lines().toList().getLast());
             clients.produceValues("events", values.subList(0, 100), Map.of());
             assertThat(clients.consumeValues("events", "group", 100)).isEqualTo(values.subList(0, 100));
 
@@ -34,7 +36,8 @@ class DistributionIT {
             runCommand(home, start);
             clients.produceValues("events", values.subList(100, 200), Map.of());
             assertThat(clients.consumeValues("events", "group", 100)).isEqualTo(values.subList(100, 200));
-            assertThat(runCommand(home, launcher, "cluster", "status", "--dir=data")).contains("broker-1", "serving");
+            assertThat(runCommand(home, launcher, "cluster", "status", "--dir=data"))
+                    .contains("broker-1", "serving");
         } finally {
             runCommand(home, stop);
         }

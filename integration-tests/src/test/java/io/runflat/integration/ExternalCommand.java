@@ -65,6 +65,8 @@ final class ExternalCommand implements AutoCloseable {
     }
 
     private static Stream<String> flattenArguments(Object argument) {
-        return argument instanceof List<?> list ? list.stream().flatMap(ExternalCommand::flattenArguments) : Stream.of(argument.toString());
+        return argument instanceof List<?> list
+                ? list.stream().flatMap(ExternalCommand::flattenArguments)
+                : Stream.of(argument.toString());
     }
 }

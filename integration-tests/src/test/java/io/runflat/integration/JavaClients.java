@@ -25,7 +25,9 @@ record JavaClients(String bootstrapServers) {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     static List<String> createValues(int valueCount) {
-        return IntStream.range(0, valueCount).mapToObj(index -> "value-" + index).toList();
+        return IntStream.range(0, valueCount)
+                .mapToObj(index -> "value-" + index)
+                .toList();
     }
 
     Admin createAdmin() {

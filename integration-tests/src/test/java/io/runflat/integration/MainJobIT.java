@@ -46,7 +46,8 @@ class MainJobIT {
 
             cluster.killAllNodes();
             cluster.startAllNodes();
-            Verdict verdict = HistoryVerifier.verifyHistoryFile(historyFile, cluster.getBootstrapServers(), new ClientOptions());
+            Verdict verdict =
+                    HistoryVerifier.verifyHistoryFile(historyFile, cluster.getBootstrapServers(), new ClientOptions());
             assertThat(verdict.hasPassed()).as("%s", verdict).isTrue();
             assertThat(verdict.readBackCount()).isGreaterThanOrEqualTo(500 * 15);
             TestCluster.assertNoNodeHasCrashed(cluster);

@@ -38,7 +38,9 @@ class NodeLifecycleIT {
             clients.createTopic(new NewTopic("events", 6, (short) 3));
             for (Node node : cluster.getNodes()) {
                 cluster.stopNode(node.id());
-                assertThat(cluster.findExitCode(node.id())).as(cluster.readLog(node.id())).contains(0);
+                assertThat(cluster.findExitCode(node.id()))
+                        .as(cluster.readLog(node.id()))
+                        .contains(0);
                 clients.produceValues("events", VALUES, Map.of());
                 cluster.startNode(node.id());
             }
@@ -59,7 +61,8 @@ class NodeLifecycleIT {
             clients.produceValues("events", VALUES, Map.of());
             cluster.killNode(1);
             cluster.startNode(1);
-            assertThat(clients.consumeValues("events", "group", VALUES.size())).containsExactlyInAnyOrderElementsOf(VALUES);
+            assertThat(clients.consumeValues("events", "group", VALUES.size()))
+                    .containsExactlyInAnyOrderElementsOf(VALUES);
             assertThat(cluster.readLog(1)).contains("Cannot open data directory " + regularFile);
         }
     }
@@ -68,8 +71,13 @@ class NodeLifecycleIT {
     void secondProcessWithTheSameFileExitsWithCode1() throws IOException {
         try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 1))) {
             for (Node node : cluster.getNodes()) {
-                try (ExternalCommand duplicate = new ExternalCommand(directory, LAUNCHER, "server", node.getConfigFile())) {
-                    assertThat(duplicate.expectExitCode(1).readOutput()).containsPattern("(?i)in use");
+                try (ExternalCommand duplicate =
+                        new ExternalCommand(directory, LAUNCHER, "server", node.getConfigFile())) {
+                    assertThat(duplicate.expectExitCode(1).readOutput())
+                            .contains(
+                                    node.isBroker()
+                                            ? "locked by another process"
+                                            : "Cannot listen on " + node.getAddress());
                 }
             }
             TestCluster.assertNoNodeHasCrashed(cluster);

@@ -1,9 +1,5 @@
 package io.runflat.integration;
 
-import io.runflat.bench.cluster.Node;
-import java.net.InetAddress;
-import java.net.Socket;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import static io.runflat.integration.ExternalCommand.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +7,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.runflat.bench.SystemCommands;
 import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.bench.cluster.Node;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.tools.ProducerPerformance;
 import org.apache.kafka.tools.TopicCommand;
 import org.junit.jupiter.api.AfterAll;
@@ -74,7 +74,9 @@ class StockClientsIT {
         runKcat("-P", "-t", topic, "-X", "enable.idempotence=true", "-X", "compression.codec=" + codec, "-l", input);
         List<String> groupArguments = List.of("-G", topic, "-X", "auto.offset.reset=earliest", "-e", topic);
         assertThat(runKcat(groupArguments).lines()).containsExactlyElementsOf(values);
-        assertThat(runKcat(groupArguments)).as("records after the committed offset").isEmpty();
+        assertThat(runKcat(groupArguments))
+                .as("records after the committed offset")
+                .isEmpty();
     }
 
     @Test
@@ -82,17 +84,27 @@ class StockClientsIT {
         long firstTimestampMs = System.currentTimeMillis() - 60_000;
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of())) {
             for (int index = 0; index < 5; index++) {
-                producer.send(new ProducerRecord<>("seek", 0, firstTimestampMs + 1_000L * index, null, "value-" + index))
+                producer.send(new ProducerRecord<>(
+                                "seek", 0, firstTimestampMs + 1_000L * index, null, "value-" + index))
                         .get();
             }
         }
-        assertThat(runKcat("-C", "-t", "seek", "-o", "s@" + (firstTimestampMs + 2_500), "-e").lines())
+        assertThat(runKcat("-C", "-t", "seek", "-o", "s@" + (firstTimestampMs + 2_500), "-e")
+                        .lines())
                 .containsExactly("value-3", "value-4");
     }
 
     @Test
     void topicCommandCreatesDescribesAndDeletes() throws IOException {
-        runTool(TopicCommand.class, "--create", "--topic", "managed", "--partitions", 6, "--config", "retention.ms=3600000");
+        runTool(
+                TopicCommand.class,
+                "--create",
+                "--topic",
+                "managed",
+                "--partitions",
+                6,
+                "--config",
+                "retention.ms=3600000");
         assertThat(runTool(TopicCommand.class, "--describe", "--topic", "managed"))
                 .contains("PartitionCount: 6", "ReplicationFactor: 3", "retention.ms=3600000");
         runTool(TopicCommand.class, "--delete", "--topic", "managed");
@@ -104,7 +116,14 @@ class StockClientsIT {
         clients.createTopic(new NewTopic("performance", 6, (short) 3));
         assertThat(runTool(
                         ProducerPerformance.class,
-                        "--topic", "performance", "--num-records", 20_000, "--record-size", 1_000, "--throughput", -1))
+                        "--topic",
+                        "performance",
+                        "--num-records",
+                        20_000,
+                        "--record-size",
+                        1_000,
+                        "--throughput",
+                        -1))
                 .contains("20000 records sent");
         assertThat(clients.consumeValues("performance", "performance", 20_000)).hasSize(20_000);
     }
@@ -141,15 +160,18 @@ class StockClientsIT {
 
     @Test
     void interBrokerListenerServesClientsToo() throws Exception {
-        JavaClients internalClients = new JavaClients(Node.HOST + ":" + cluster.getNode(1).internalPort());
+        JavaClients internalClients =
+                new JavaClients(Node.HOST + ":" + cluster.getNode(1).internalPort());
         List<String> values = JavaClients.createValues(100_000);
         internalClients.produceValues("internal-listener", values, Map.of("batch.size", 500_000));
-        assertThat(internalClients.consumeValues("internal-listener", "internal-listener", values.size())).isEqualTo(values);
+        assertThat(internalClients.consumeValues("internal-listener", "internal-listener", values.size()))
+                .isEqualTo(values);
     }
 
     @Test
     void clientListenerClosesAnInternalConnection() throws IOException {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getNode(1).port())) {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), cluster.getNode(1).port())) {
             socket.setSoTimeout(Math.toIntExact(JavaClients.TIMEOUT.toMillis()));
             socket.getOutputStream().write(new byte[] {(byte) 0xD2, 'F', 'L', 'T'});
             assertThat(socket.getInputStream().read()).isEqualTo(-1);

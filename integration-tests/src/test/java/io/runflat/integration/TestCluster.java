@@ -12,7 +12,8 @@ import java.util.List;
 
 /** Local clusters that fit a machine with two cores. */
 final class TestCluster {
-    static final List<String> JVM_OPTIONS = List.of("-XX:MaxRAM=2g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
+    static final List<String> JVM_OPTIONS =
+            List.of("-XX:MaxRAM=2g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
 
     private TestCluster() {}
 
@@ -26,7 +27,9 @@ final class TestCluster {
 
     static void assertNoNodeHasCrashed(LocalCluster cluster) throws IOException {
         for (Node node : cluster.getNodes()) {
-            assertThat(Files.readString(node.getLogFile())).as("log of %s", node.getName()).doesNotContain("FATAL");
+            assertThat(Files.readString(node.getLogFile()))
+                    .as("log of %s", node.getName())
+                    .doesNotContain("FATAL");
             assertThat(cluster.isServing(node.id()))
                     .as("%s is serving%n%s", node.getName(), cluster.readLog(node.id()))
                     .isTrue();

@@ -162,11 +162,11 @@ public final class NodeConfig {
                     Settings.NODE_ID,
                     "a broker's ID must differ from those in controller.quorum.voters " + voters.keySet());
         }
+        int minSessionTimeoutMs = values.getValue(Settings.GROUP_MIN_SESSION_TIMEOUT_MS);
         int maxSessionTimeoutMs = values.getValue(Settings.GROUP_MAX_SESSION_TIMEOUT_MS);
-        if (values.getValue(Settings.GROUP_MIN_SESSION_TIMEOUT_MS) > maxSessionTimeoutMs) {
-            throw values.createConflict(
-                    Settings.GROUP_MIN_SESSION_TIMEOUT_MS,
-                    "it exceeds group.max.session.timeout.ms=" + maxSessionTimeoutMs);
+        if (minSessionTimeoutMs > maxSessionTimeoutMs) {
+            throw new ConfigException("Invalid group.min.session.timeout.ms=" + minSessionTimeoutMs
+                    + ": it exceeds group.max.session.timeout.ms=" + maxSessionTimeoutMs);
         }
         for (Path directory : getDirectories()) {
             if (getDirectories().stream().filter(directory::startsWith).count() > 1) {

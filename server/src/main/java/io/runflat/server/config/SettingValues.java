@@ -70,7 +70,7 @@ final class SettingValues {
 
     /** Returns a problem with the value of {@code setting} that involves other settings. */
     ConfigException createConflict(Setting<?> setting, String problem) {
-        return new ConfigException(findText(setting)
+        return new ConfigException(findExplicitText(setting.name())
                         .map(text -> "Invalid " + setting.name() + "=" + text)
                         .orElse("Missing " + setting.name())
                 + ": " + problem);

@@ -91,7 +91,7 @@ class NodeConfigTest {
             listeners=localhost:9092 | expected a comma-separated list of NAME://HOST:PORT
             listeners=A://:70000 | port 70000
             listeners=A://:1,B://:1;inter.broker.listener.name=A | same address
-            listeners=A://:1,B://:2 | inter.broker.listener.name=PLAINTEXT: expected one of the listeners [A, B]
+            listeners=A://:1,B://:2 | Missing inter.broker.listener.name: expected one of the listeners [A, B]
             listeners=A://0.0.0.0:1 | Missing advertised.listeners: clients cannot connect to 0.0.0.0:1
             listeners=CONTROLLER://:1 | a broker must not have
             listeners=SSL://:1 | TLS and SASL are not supported
