@@ -29,6 +29,12 @@ final class DurableFiles {
 
     /** @throws MalformedDataException if the file is corrupt */
     static byte[] readChecksummedFile(Path file) throws IOException {
+        byte[] bytes = readVerifiedContent(file);
+        return Arrays.copyOfRange(bytes, HEADER_SIZE, bytes.length);
+    }
+
+    /** Like {@link #readChecksummedFile}, but includes the header. */
+    static byte[] readVerifiedContent(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER_SIZE
@@ -36,7 +42,7 @@ final class DurableFiles {
                 || buffer.getInt() != computeChecksum(buffer)) {
             throw new MalformedDataException(file + " has an invalid format version or checksum");
         }
-        return Arrays.copyOfRange(bytes, HEADER_SIZE, bytes.length);
+        return bytes;
     }
 
     void writeChecksummedFile(Path file, byte[] payload) throws IOException {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -17,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -112,7 +112,7 @@ final class FollowerAppender extends LogAppenderBase {
         long nextIndex = getFollower().getNextIndex();
         SnapshotInfo snapshot = snapshots.getLatestSnapshot();
         if (snapshot != null && nextIndex <= snapshot.getIndex() && !canReplicateFromLog(nextIndex, snapshot)) {
-            sendSnapshot(snapshot);
+            sendSnapshot();
             return true;
         }
         TermIndex previous = snapshot != null && snapshot.getIndex() == nextIndex - 1
@@ -175,11 +175,10 @@ final class FollowerAppender extends LogAppenderBase {
         return entries;
     }
 
-    private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
-        // Verifies the checksum, so that corruption does not spread.
-        snapshots.readSnapshot();
-        for (InstallSnapshotRequestProto request :
-                newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+    private void sendSnapshot() throws IOException, InterruptedException {
+        SnapshotStore.SnapshotFile file = snapshots.readSnapshotFile();
+        RaftRpcRequestProto header = RatisIds.createRequestHeader(getServer().getId(), getFollowerId());
+        for (InstallSnapshotRequestProto request : SnapshotChunks.createRequests(header, term, file)) {
             InstallSnapshotReplyProto reply =
                     InstallSnapshotReplyProto.parseFrom(callFollower(Method.INSTALL_SNAPSHOT, request.toByteArray()));
             if (!reply.getServerReply().getSuccess()) {
@@ -187,7 +186,7 @@ final class FollowerAppender extends LogAppenderBase {
                 throw new IOException("Snapshot installation returned " + reply.getResult());
             }
         }
-        resetProgress(snapshot.getIndex() + 1);
+        resetProgress(file.covered().getIndex() + 1);
     }
 
     /**

@@ -5,12 +5,10 @@ import io.runflat.controller.raft.PeerProtocol.Method;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.ProtoUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,10 +77,7 @@ final class LeaderWatchdog {
             return CompletableFuture.completedFuture(null);
         }
         StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(division.getId().toByteString())
-                        .setReplyId(successor.getId().toByteString())
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisIds.GROUP_ID)))
+                .setServerRequest(RatisIds.createRequestHeader(division.getId(), successor.getId()))
                 .setLeaderLastEntry(matchedEntry.toProto())
                 .build();
         return client.sendRequest(RatisIds.toNodeId(successor.getId()), Method.START_ELECTION, request.toByteArray());

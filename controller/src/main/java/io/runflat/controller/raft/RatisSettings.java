@@ -50,7 +50,6 @@ final class RatisSettings {
         // PeerRequestHandler already runs one append at a time.
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 1024));
-        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(1 << 20));
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 2048));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4 << 20));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));

@@ -7,6 +7,7 @@ import io.runflat.controller.log.MetadataLog.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -28,6 +29,8 @@ final class SnapshotStore implements StateMachineStorage {
 
     /** @param position the last controller entry; Raft's own entries may follow it in the covered log */
     record Snapshot(Position position, byte[] state) {}
+
+    record SnapshotFile(TermIndex covered, Path relativePath, byte[] content) {}
 
     private final FileSystem fileSystem;
     private final DurableFiles files;
@@ -70,6 +73,18 @@ final class SnapshotStore implements StateMachineStorage {
         return info == null
                 ? null
                 : CODEC.decode(DurableFiles.readChecksummedFile(info.getFile().getPath()));
+    }
+
+    /**
+     * Reads the existing snapshot for a transfer.
+     *
+     * @throws MalformedDataException if it is corrupt, so that the corruption does not spread
+     */
+    synchronized SnapshotFile readSnapshotFile() throws IOException {
+        SingleFileSnapshotInfo info = Objects.requireNonNull(latest);
+        Path file = info.getFile().getPath();
+        return new SnapshotFile(
+                info.getTermIndex(), groupDirectory.relativize(file), DurableFiles.readVerifiedContent(file));
     }
 
     /** Replaces the snapshot, unless an installed one already covers {@code covered}. */

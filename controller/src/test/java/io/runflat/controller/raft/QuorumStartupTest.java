@@ -123,6 +123,23 @@ class QuorumStartupTest {
         }
     }
 
+    @Test
+    void startsFromCopiesOfSurvivorDirectory() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            int survivorId = quorum.commitEntries(3).getNodeId();
+            quorum.killAllMembers();
+            for (int nodeId : quorum.getOtherIds(survivorId)) {
+                quorum.copyDisk(survivorId, nodeId);
+            }
+
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
     /** Returns the ID of the leader after the restart. */
     private static int formQuorumAndSaveDisks(TestQuorum quorum) throws Exception {
         quorum.startAllMembers();

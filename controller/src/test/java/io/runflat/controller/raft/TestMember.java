@@ -27,6 +27,9 @@ final class TestMember implements MetadataLog.Listener {
 
     record Leadership(long term, int leaderId) {}
 
+    /** Padded, so that a transfer takes several chunks. */
+    private static final int SNAPSHOT_SIZE = 5 << 19;
+
     private final int nodeId;
     private final NettyEventLoop controllerLoop;
     private final NettyEventLoop networkLoop;
@@ -130,12 +133,12 @@ final class TestMember implements MetadataLog.Listener {
         position = included;
         snapshotLoaded = true;
         entries = new CopyOnWriteArrayList<>(
-                new String(snapshot, StandardCharsets.US_ASCII).lines().toList());
+                new String(snapshot, StandardCharsets.US_ASCII).trim().lines().toList());
     }
 
     @Override
     public byte[] createSnapshot() {
-        return String.join("\n", entries).getBytes(StandardCharsets.US_ASCII);
+        return Arrays.copyOf(String.join("\n", entries).getBytes(StandardCharsets.US_ASCII), SNAPSHOT_SIZE);
     }
 
     @Override

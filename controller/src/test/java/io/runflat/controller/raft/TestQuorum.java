@@ -240,6 +240,11 @@ final class TestQuorum implements AutoCloseable {
         copyDirectory(rootDirectory.resolve("backup-" + nodeId), getDirectory(nodeId));
     }
 
+    void copyDisk(int sourceId, int targetId) throws IOException {
+        wipeDisk(targetId);
+        copyDirectory(getDirectory(sourceId), getDirectory(targetId));
+    }
+
     private static void copyDirectory(Path source, Path target) throws IOException {
         try (Stream<Path> files = Files.walk(source)) {
             for (Path file : files.toList()) {
