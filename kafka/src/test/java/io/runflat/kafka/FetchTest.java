@@ -15,6 +15,7 @@ import java.util.Map;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,17 @@ class FetchTest {
         assertThat(receiveResults())
                 .extracting(TestRequests::listOffsets)
                 .containsExactly(List.of(0L, 1L), List.of(0L));
+    }
+
+    @Test
+    void endsTheWaitWhenAnotherRequestQueuesBehindIt() {
+        client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        client.sendRequest(new MetadataRequestData(), 13);
+
+        assertThat(client.hasResponseWithin(1)).isTrue();
+        assertThat(listOffsets(receiveResults().getFirst())).isEmpty();
     }
 
     @Test

@@ -145,6 +145,23 @@ class ProduceTest {
     }
 
     @Test
+    void validatesManyTinyCompressedBatchesOffTheLoop() {
+        TopicInfo wide = broker.createTopic("wide", 600);
+        byte[][] batches = new byte[600][];
+        Arrays.fill(batches, createBatch("zstd", 1, 1));
+        broker.decompressionLoop.setStalled(true);
+        client.sendRequest(createProduce(wide, batches), 13);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        broker.decompressionLoop.setStalled(false);
+
+        assertThat(receiveResults())
+                .extracting(ProduceTest::getError)
+                .hasSize(600)
+                .containsOnly(Errors.NONE);
+    }
+
+    @Test
     void refusesInvalidBatches() {
         byte[] batch = createIdempotentBatch(0);
         byte[] corrupted = batch.clone();

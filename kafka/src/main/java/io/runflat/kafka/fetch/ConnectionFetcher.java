@@ -77,6 +77,7 @@ final class ConnectionFetcher {
         }
         expectedEpoch = FetchMetadata.nextEpoch(data.sessionEpoch());
         request.setWriteListener(() -> finishOperation(cached));
+        request.setSuccessorListener(this::endLongPoll);
         FetchResponseBuilder response = new FetchResponseBuilder(request, shards, sessionId, incremental);
         startOperation(new FetchOperation(data, current, response, connection, responseMemory), data);
     }
@@ -123,6 +124,15 @@ final class ConnectionFetcher {
         finalDeadlineMs = nowMs + Math.max(maxWaitMs, DISK_READ_TIMEOUT_MS);
         checkDeadlines(nowMs);
         started.startReading();
+    }
+
+    /** After a leader change, the client's Metadata or OffsetForLeaderEpoch request would wait behind an idle fetch. */
+    private void endLongPoll() {
+        loop.execute(() -> {
+            if (operation != null) {
+                operation.advanceTimeout(FetchOperation.Timeout.MAX_WAIT);
+            }
+        });
     }
 
     private void finishOperation(boolean cached) {

@@ -75,6 +75,9 @@ final class FetchOperation {
 
     /** Called on the connection's loop, at any time. */
     void advanceTimeout(Timeout reached) {
+        if (reached.compareTo(timeout) <= 0) {
+            return;
+        }
         timeout = reached;
         if (session.getParkedOperation().compareAndSet(this, null)) {
             resumeOnShard(connection.getShard().getIndex());

@@ -1,6 +1,7 @@
 package io.runflat.kafka.fetch;
 
-import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.network.BufferedRecords;
+import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.TopicReference;
@@ -17,13 +18,13 @@ final class FetchResponseBuilder {
     private static final int MIN_STORAGE_ERROR_VERSION = 6;
     private static final int MIN_HINT_VERSION = 16;
 
-    private final RequestContext context;
+    private final InFlightRequest context;
     private final Shards shards;
     private final boolean incremental;
     private final FetchResponseData response = new FetchResponseData();
     private final Map<TopicReference, FetchableTopicResponse> topics = new HashMap<>();
 
-    FetchResponseBuilder(RequestContext context, Shards shards, int sessionId, boolean incremental) {
+    FetchResponseBuilder(InFlightRequest context, Shards shards, int sessionId, boolean incremental) {
         this.context = context;
         this.shards = shards;
         this.incremental = incremental;
@@ -32,16 +33,20 @@ final class FetchResponseBuilder {
 
     /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
     void sendResponse(FetchSession session) {
+        int smallRangeBytes = 0;
         for (SessionPartition partition : incremental ? session.getVisitedPartitions() : session.getPartitions()) {
             PartitionData data = partition.takeResult(!incremental);
             if (data != null) {
                 if (data.errorCode() != Errors.NONE.code()) {
                     adaptError(partition, data);
                 }
+                if (data.records() instanceof BufferedRecords records) {
+                    smallRangeBytes += records.getSmallRangeBytes();
+                }
                 getTopicResponse(partition.getTopic()).partitions().add(data);
             }
         }
-        context.sendResponse(response);
+        context.sendResponse(response, smallRangeBytes);
     }
 
     private FetchableTopicResponse getTopicResponse(TopicReference topic) {

@@ -8,7 +8,14 @@ import org.apache.kafka.common.record.internal.RecordsSend;
 
 /** A response's records field as ranges of buffers that stay valid until {@code sendResponse} returns. */
 public final class BufferedRecords implements BaseRecords {
-    record Range(ByteBuf buffer, int index, int length) {}
+    /** Below this size, a copy into the response's fields costs less than two more entries in a gathering write. */
+    private static final int MIN_REFERENCED_BYTES = 4096;
+
+    record Range(ByteBuf buffer, int index, int length) {
+        boolean isSmall() {
+            return length < MIN_REFERENCED_BYTES;
+        }
+    }
 
     private final List<Range> ranges = new ArrayList<>(1);
     private int sizeBytes;
@@ -23,6 +30,15 @@ public final class BufferedRecords implements BaseRecords {
         } else {
             ranges.add(new Range(buffer, index, length));
         }
+    }
+
+    /** The bytes that the encoder copies instead of referencing. */
+    public int getSmallRangeBytes() {
+        int byteCount = 0;
+        for (Range range : ranges) {
+            byteCount += range.isSmall() ? range.length : 0;
+        }
+        return byteCount;
     }
 
     List<Range> getRanges() {

@@ -31,6 +31,7 @@ public final class InFlightRequest implements RequestContext {
     private final IntArrayList recordRanges;
     private volatile @Nullable Outcome outcome;
     private @Nullable Runnable writeListener;
+    private @Nullable Runnable successorListener;
 
     InFlightRequest(ClientConnection connection, RequestHeaderData header, ByteBuf frame, IntArrayList recordRanges) {
         this.connection = connection;
@@ -68,6 +69,11 @@ public final class InFlightRequest implements RequestContext {
         writeListener = listener;
     }
 
+    /** Runs {@code listener} on the connection's loop when a later request starts to wait for this Fetch's response. */
+    public void setSuccessorListener(Runnable listener) {
+        successorListener = listener;
+    }
+
     @Override
     public short getVersion() {
         return header.requestApiVersion();
@@ -100,10 +106,15 @@ public final class InFlightRequest implements RequestContext {
 
     @Override
     public void sendResponse(ApiMessage response) {
+        sendResponse(response, 0);
+    }
+
+    /** {@code smallRangeBytes} is the sum of {@link BufferedRecords#getSmallRangeBytes} over the response. */
+    public void sendResponse(ApiMessage response, int smallRangeBytes) {
         List<ByteBuf> segments;
         try {
             segments = ResponseEncoder.encodeFrame(
-                    connection.getChannel().alloc(), header.correlationId(), response, getVersion());
+                    connection.getChannel().alloc(), header.correlationId(), response, getVersion(), smallRangeBytes);
         } catch (RuntimeException e) {
             closeConnection("cannot encode the response to " + this + ": " + e);
             return;
@@ -138,6 +149,12 @@ public final class InFlightRequest implements RequestContext {
     @Nullable
     Outcome getOutcome() {
         return outcome;
+    }
+
+    void notifySuccessorListener() {
+        if (successorListener != null) {
+            successorListener.run();
+        }
     }
 
     void notifyWriteListener() {

@@ -14,12 +14,8 @@ import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.BaseRecords;
 
-/**
- * Encodes one response frame. Small record ranges are copied between the fields, which costs less than two more
- * entries in a gathering write. Large ranges are referenced.
- */
+/** Encodes one response frame. Small record ranges are copied between the fields, and large ones are referenced. */
 final class ResponseEncoder extends ByteBufferAccessor {
-    private static final int MIN_REFERENCED_BYTES = 4096;
     private static final int MAX_COPIED_BYTES = 512 * 1024;
 
     private final ByteBuf fields;
@@ -34,13 +30,14 @@ final class ResponseEncoder extends ByteBufferAccessor {
     }
 
     /** Returns the frame, with its size prefix, as buffers that the caller owns. */
-    static List<ByteBuf> encodeFrame(ByteBufAllocator allocator, int correlationId, ApiMessage body, short version) {
+    static List<ByteBuf> encodeFrame(
+            ByteBufAllocator allocator, int correlationId, ApiMessage body, short version, int smallRangeBytes) {
         ObjectSerializationCache cache = new ObjectSerializationCache();
         MessageSizeAccumulator size = new MessageSizeAccumulator();
         body.addSize(size, cache, version);
         boolean flexibleHeader = ApiKeys.forId(body.apiKey()).responseHeaderVersion(version) >= 1;
         int headerSize = Integer.BYTES + (flexibleHeader ? 1 : 0);
-        int copyBytes = Math.min(size.totalSize() - size.sizeExcludingZeroCopy(), MAX_COPIED_BYTES);
+        int copyBytes = Math.min(smallRangeBytes, MAX_COPIED_BYTES);
         int capacity = Integer.BYTES + headerSize + size.sizeExcludingZeroCopy() + copyBytes;
         ResponseEncoder encoder = new ResponseEncoder(allocator.directBuffer(capacity, capacity), copyBytes);
         try {
@@ -67,7 +64,7 @@ final class ResponseEncoder extends ByteBufferAccessor {
             return;
         }
         for (BufferedRecords.Range range : buffered.getRanges()) {
-            if (range.length() < MIN_REFERENCED_BYTES && range.length() <= remainingCopyBytes) {
+            if (range.isSmall() && range.length() <= remainingCopyBytes) {
                 ByteBuffer target = buffer();
                 fields.setBytes(target.position(), range.buffer(), range.index(), range.length());
                 target.position(target.position() + range.length());

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one connection's responses in request order. All responses that complete before the write task runs share one
@@ -26,7 +27,7 @@ final class ResponseQueue {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable writeTask = this::writeResponses;
     private long requestBytes;
-    private boolean fetchInFlight;
+    private @Nullable InFlightRequest fetchInFlight;
 
     ResponseQueue(ClientConnection connection, MemoryBudget memory) {
         this.connection = connection;
@@ -47,7 +48,7 @@ final class ResponseQueue {
     }
 
     boolean hasFetchInFlight() {
-        return fetchInFlight;
+        return fetchInFlight != null;
     }
 
     boolean hasUnsentBytes() {
@@ -57,7 +58,11 @@ final class ResponseQueue {
     void addRequest(InFlightRequest request) {
         requests.add(request);
         requestBytes += request.getFrameSize();
-        fetchInFlight |= request.isFetch();
+        if (request.isFetch()) {
+            fetchInFlight = request;
+        } else if (fetchInFlight != null) {
+            fetchInFlight.notifySuccessorListener();
+        }
     }
 
     /** Thread-safe. */
@@ -87,7 +92,9 @@ final class ResponseQueue {
             }
             requests.remove();
             requestBytes -= request.getFrameSize();
-            fetchInFlight &= !request.isFetch();
+            if (request.isFetch()) {
+                fetchInFlight = null;
+            }
             request.notifyWriteListener();
             if (outcome.closeReason() != null) {
                 channel.flush();

@@ -21,15 +21,22 @@ import org.jspecify.annotations.Nullable;
 /** The batches of one request for one shard. Ownership passes between threads with the tasks that process it. */
 final class ShardAppend {
     /** About a millisecond of gzip, the slowest codec. */
-    static final int MAX_INLINE_DECOMPRESSED_BYTES = 256 * 1024;
+    private static final int MAX_INLINE_DECOMPRESSED_BYTES = 256 * 1024;
 
-    static final long MAX_DECOMPRESSED_BYTES = 512 << 20;
+    /** Above the clients' default request sizes. Checking the smallest records takes about as long as decompression. */
+    private static final int MAX_INLINE_BATCH_BYTES = 2 << 20;
+
+    private static final long MAX_DECOMPRESSED_BYTES = 512 << 20;
+
+    /** Each compressed batch counts as at least this much, for the cost of opening its stream. */
+    private static final int MIN_DECOMPRESSED_BYTES = 2048;
 
     private static final ApiError NOT_LEADER_ERROR = new ApiError(Errors.NOT_LEADER_OR_FOLLOWER);
 
     private final ProduceOperation operation;
     private final AppendQueue queue;
     private final List<Batch> batches = new ArrayList<>();
+    private int batchBytes;
     private int validatedCount;
     private long decompressedBytes;
     private int completedCount;
@@ -40,6 +47,7 @@ final class ShardAppend {
     }
 
     void addBatch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response) {
+        batchBytes += range.length();
         batches.add(new Batch(partitionId, config, range, response));
     }
 
@@ -49,6 +57,9 @@ final class ShardAppend {
 
     /** Validates as much as an event loop can afford, and returns whether that was everything. */
     boolean tryValidateInline() {
+        if (batchBytes > MAX_INLINE_BATCH_BYTES) {
+            return false;
+        }
         try {
             for (; validatedCount < batches.size(); validatedCount++) {
                 batches.get(validatedCount).validateBatch(MAX_INLINE_DECOMPRESSED_BYTES - decompressedBytes);
@@ -104,7 +115,9 @@ final class ShardAppend {
                 return;
             }
             try {
-                decompressedBytes += BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
+                long byteCount = BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
+                decompressedBytes +=
+                        byteCount == 0 ? 0 : Math.min(Math.max(byteCount, MIN_DECOMPRESSED_BYTES), limitBytes);
             } catch (MalformedDataException e) {
                 // The bytes decompressed before the error are not known, so the whole limit counts as used.
                 decompressedBytes += limitBytes;

@@ -112,6 +112,9 @@ public final class RecordReader implements AutoCloseable {
             window = buffer;
             return;
         }
+        if (limitBytes <= 0) {
+            throw new DecompressionLimitException(limitBytes);
+        }
         try {
             stream = Decompressors.openStream(
                     codecId, buffer.nioBuffer(index, endIndex - index).slice(), limitBytes, codecBuffers);
