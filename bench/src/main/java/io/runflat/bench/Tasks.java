@@ -31,7 +31,7 @@ public final class Tasks {
             }
             throw new BenchException(description + " failed", e.getCause() != null ? e.getCause() : e);
         } catch (TimeoutException e) {
-            throw new BenchException(description + " did not finish within " + timeout.toSeconds() + " s", e);
+            throw new BenchException(description + " did not finish within " + timeout.toSeconds() + " s");
         } catch (InterruptedException e) {
             throw Waits.restoreInterrupt(e);
         }

@@ -54,11 +54,11 @@ final class GeneratorMonitor {
         return limits;
     }
 
-    /** Late sends are the cluster's backpressure if a producer waited for buffer space; otherwise the generator's. */
-    static List<String> findSendLimits(Latency sendDelay, Latency acknowledgment, boolean hasWaitedForBuffers) {
+    /** Late sends are the cluster's backpressure if producers were blocked about as long; otherwise the generator's. */
+    static List<String> findSendLimits(Latency sendDelay, Latency acknowledgment, long blockedNs) {
         boolean isLate =
                 sendDelay.p99Ms() > Math.max(MAX_SEND_DELAY_MS, MAX_SEND_DELAY_FRACTION * acknowledgment.p99Ms());
-        return isLate && !hasWaitedForBuffers
+        return isLate && Duration.ofNanos(blockedNs).toMillis() < sendDelay.p99Ms() / 2
                 ? List.of("its sends were " + ReportPrinter.formatMillis(sendDelay.p99Ms()) + " ms late at p99")
                 : List.of();
     }

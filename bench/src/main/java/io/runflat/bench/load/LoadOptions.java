@@ -193,6 +193,11 @@ public final class LoadOptions {
         if (duration.toNanosPart() != 0 || warmUp.toNanosPart() != 0) {
             throw new BenchException("--duration and --warm-up must be whole seconds");
         }
+        startInstant.ifPresent(start -> checkRange(
+                "--start-at, in seconds from now,",
+                Duration.between(Instant.now(), start).toSeconds(),
+                1,
+                Duration.ofDays(1).toSeconds()));
         replayStart.ifPresent(start -> checkStart("--replay-at", start));
         historyFile.ifPresent(file -> LocalFiles.checkIsWritable("--history", file));
         for (TimeWindow window : externalWindows) {

@@ -77,13 +77,13 @@ final class LoadProducer {
     }
 
     /** Sends from the start of the warm-up to the end of the measured period. */
-    void sendScheduledRecords() {
+    void sendScheduledRecords(Duration warmUp) {
         LoadOptions options = context.options();
         long recordsPerKey = options.workload == LoadOptions.Workload.bulk ? options.getRecordsPerBulkKey() : 1;
         double intervalNs = (double) Units.NANOS_PER_SECOND * options.producerCount * options.shardCount / options.rate;
-        long startNs = clock.getMeasurementStartNs() - options.warmUp.toNanos();
+        long startNs = clock.getMeasurementStartNs() - warmUp.toNanos();
         long endNs = clock.getMeasurementEndNs();
-        double rampNs = options.warmUp.toNanos() / 2.0;
+        double rampNs = warmUp.toNanos() / 2.0;
         double elapsedNs = intervalNs * index / options.producerCount;
         remainingWithKey = 0;
         for (long intendedNs = startNs + (long) elapsedNs;

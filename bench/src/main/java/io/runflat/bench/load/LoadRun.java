@@ -48,10 +48,10 @@ public final class LoadRun {
                 TimedActivities activities = new TimedActivities(context, admin)) {
             prepareLoad(admin, producers, groups);
             MeasurementCollector collector = new MeasurementCollector(context, producers, groups);
-            scheduleMeasurement();
-            producers.startSchedule();
+            Duration warmUp = scheduleMeasurement();
+            producers.startSchedule(warmUp);
             activities.startActivities(control);
-            reportProgress(collector, producers, activities);
+            reportProgress(warmUp, collector, producers, activities);
 
             printer.printLine("Verifying every record and committed offset");
             activities.joinActivities();
@@ -84,20 +84,25 @@ public final class LoadRun {
         context.windows().setAssignments(admin.fetchAssignments());
     }
 
-    private void scheduleMeasurement() {
+    /** Returns the warm-up, which is shortened if set-up ended too close to {@code --start-at}. */
+    private Duration scheduleMeasurement() {
         Duration delay = options.startInstant
                 .map(start -> Duration.between(Instant.now(), start))
                 .orElse(options.warmUp);
-        if (delay.compareTo(options.warmUp) < 0 || delay.toDays() > 0) {
-            throw new BenchException(
-                    "--start-at is " + delay.toSeconds() + " s after the end of set-up, but must leave "
-                            + options.warmUp.toSeconds() + " s for the warm-up and be less than a day away");
+        if (delay.isNegative()) {
+            throw new BenchException("Set-up ended " + delay.negated().toMillis() + " ms after --start-at");
         }
         clock.scheduleMeasurement(clock.getNowNs() + delay.toNanos(), options.duration);
+        if (delay.compareTo(options.warmUp) >= 0) {
+            return options.warmUp;
+        }
+        printer.printLine("Warning: --start-at leaves only %d s for the warm-up", delay.toSeconds());
+        return Duration.ofSeconds(delay.toSeconds());
     }
 
-    private void reportProgress(MeasurementCollector collector, Producers producers, TimedActivities activities) {
-        int firstSecond = (int) -options.warmUp.toSeconds();
+    private void reportProgress(
+            Duration warmUp, MeasurementCollector collector, Producers producers, TimedActivities activities) {
+        int firstSecond = (int) -warmUp.toSeconds();
         Optional<Duration> initialCpuTime = Optional.empty();
         printer.printProgressHeader();
         for (int second = firstSecond; second <= options.duration.toSeconds(); second++) {

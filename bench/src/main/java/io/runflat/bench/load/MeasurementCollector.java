@@ -20,7 +20,7 @@ final class MeasurementCollector {
     private final List<Second> timeline = new ArrayList<>();
     private final List<String> generatorLimits = new ArrayList<>();
     private @Nullable GeneratorMonitor monitor;
-    private long bufferWaitNs;
+    private long blockedNs;
 
     MeasurementCollector(RunContext context, Producers producers, TailGroups groups) {
         this.context = context;
@@ -40,10 +40,10 @@ final class MeasurementCollector {
         }
         if (endSeconds == 0) {
             monitor = new GeneratorMonitor();
-            bufferWaitNs = producers.readBufferWaitNs();
+            blockedNs = producers.readBlockedNs();
         } else if (monitor != null && endSeconds == context.options().duration.toSeconds()) {
             generatorLimits.addAll(monitor.findCpuLimits());
-            bufferWaitNs = producers.readBufferWaitNs() - bufferWaitNs;
+            blockedNs = producers.readBlockedNs() - blockedNs;
         }
         return second;
     }
@@ -52,7 +52,7 @@ final class MeasurementCollector {
     Measurements summarizeMeasurements(double replayBytesPerSecond) {
         Latency acknowledgment = sumTotals(acknowledgments);
         Latency sendDelay = sumTotals(producers.getRecorders(producer -> producer.sendDelays));
-        generatorLimits.addAll(GeneratorMonitor.findSendLimits(sendDelay, acknowledgment, bufferWaitNs > 0));
+        generatorLimits.addAll(GeneratorMonitor.findSendLimits(sendDelay, acknowledgment, blockedNs));
         long startNs = context.clock().getMeasurementStartNs();
         List<Measurements.Window> windows = context.windows().listWindows().stream()
                 .map(window -> new Measurements.Window(

@@ -6,6 +6,7 @@ import io.runflat.bench.Waits;
 import io.runflat.bench.history.ViolationKind;
 import io.runflat.bench.latency.LatencyRecorder;
 import io.runflat.bench.report.Traffic;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -44,8 +45,8 @@ final class Producers implements AutoCloseable {
         }
     }
 
-    void startSchedule() {
-        startThreads(LoadProducer::sendScheduledRecords);
+    void startSchedule(Duration warmUp) {
+        startThreads(producer -> producer.sendScheduledRecords(warmUp));
     }
 
     /** Waits for the outcome of every send and closes the producers; no progress is a violation. */
@@ -60,8 +61,10 @@ final class Producers implements AutoCloseable {
         close();
     }
 
-    long readBufferWaitNs() {
-        return sumCounts(producer -> (long) producer.readMetric("bufferpool-wait-time-ns-total"));
+    /** Returns how long {@code send} has waited for the cluster: for buffer space or for metadata. */
+    long readBlockedNs() {
+        return sumCounts(producer -> (long) (producer.readMetric("bufferpool-wait-time-ns-total")
+                + producer.readMetric("metadata-wait-time-ns-total")));
     }
 
     List<LatencyRecorder> getRecorders(Function<LoadProducer, LatencyRecorder> selector) {

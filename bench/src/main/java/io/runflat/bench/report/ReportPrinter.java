@@ -124,7 +124,10 @@ public final class ReportPrinter {
     private void printRates(RunReport report, Measurements measurements) {
         printLine(
                 "Rate: %,.0f messages/s acknowledged, %,d requested",
-                measurements.getAcknowledgedPerSecond(), report.load().rate());
+                measurements.getAcknowledgedPerSecond(),
+                report.load().rate()
+                        * report.shardIndexes().size()
+                        / report.load().shardCount());
         if (measurements.replayBytesPerSecond() > 0) {
             printLine("Replay: %,.1f MiB/s", measurements.replayBytesPerSecond() / Units.MIB);
         }

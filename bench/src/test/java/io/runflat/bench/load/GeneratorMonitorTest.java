@@ -8,11 +8,11 @@ import org.junit.jupiter.api.Test;
 class GeneratorMonitorTest {
     @Test
     void reportsLateSendsUnlessBackpressureExplainsThem() {
-        assertThat(GeneratorMonitor.findSendLimits(createLatency(40), createLatency(50), false))
+        assertThat(GeneratorMonitor.findSendLimits(createLatency(40), createLatency(50), 1_000_000))
                 .hasSize(1);
-        assertThat(GeneratorMonitor.findSendLimits(createLatency(40), createLatency(50), true))
+        assertThat(GeneratorMonitor.findSendLimits(createLatency(40), createLatency(50), 40_000_000))
                 .isEmpty();
-        assertThat(GeneratorMonitor.findSendLimits(createLatency(1), createLatency(50), false))
+        assertThat(GeneratorMonitor.findSendLimits(createLatency(1), createLatency(50), 1_000_000))
                 .isEmpty();
     }
 
