@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the latest committed entries, so that a subscriber needs a snapshot only when it starts or is far behind. */
 final class MetadataFeed {
+    /** Only a single item may exceed this size in a result of {@link #readItems}. */
+    static final int MAX_UPDATE_BYTES = 64 * 1024;
+
     private static final long MAX_RETAINED_BYTES = 16 * 1024 * 1024;
     private static final int MAX_RETAINED_ENTRIES = 10_000;
-    private static final long UPDATE_BYTES = 256 * 1024;
 
     /** Brokers that start together share one encoded snapshot until it is this many versions old. */
     private static final long MAX_SNAPSHOT_AGE = 100;
@@ -70,11 +72,11 @@ final class MetadataFeed {
         List<LogItem> items = new ArrayList<>();
         long sizeBytes = 0;
         for (LogItem entry : entriesByVersion.tailMap(version, false).values()) {
-            items.add(entry);
             sizeBytes += entry.bytes().length;
-            if (sizeBytes >= UPDATE_BYTES) {
+            if (sizeBytes > MAX_UPDATE_BYTES && !items.isEmpty()) {
                 break;
             }
+            items.add(entry);
         }
         return items;
     }

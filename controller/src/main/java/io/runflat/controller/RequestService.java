@@ -9,7 +9,6 @@ import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +54,7 @@ final class RequestService {
 
     private final class Client implements ConnectionListener {
         private final Connection connection;
-
-        /** Its version advances with each update. */
-        private ClientMessage.@Nullable Subscription subscription;
+        private @Nullable FeedCursor subscription;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -69,8 +66,14 @@ final class RequestService {
                 case ClientMessage.Request request ->
                     requestHandler.accept(request, new ClientResponder(this, request.correlationId()));
                 case ClientMessage.Subscription newSubscription -> {
-                    subscription = newSubscription;
+                    subscription = new FeedCursor(feed, newSubscription);
                     sendUpdates();
+                }
+                case ClientMessage.FragmentAcknowledgement _ -> {
+                    if (subscription != null) {
+                        subscription.acknowledgeFragment();
+                        sendUpdates();
+                    }
                 }
                 case ClientMessage.Ping _ -> sendMessage(new ControllerMessage.Pong());
             }
@@ -88,13 +91,11 @@ final class RequestService {
 
         void sendUpdates() {
             while (subscription != null && connection.isWritable()) {
-                List<ControllerMessage.LogItem> items = feed.readItems(subscription);
-                if (items.isEmpty()) {
+                ControllerMessage message = subscription.readNextMessage();
+                if (message == null) {
                     return;
                 }
-                subscription = new ClientMessage.Subscription(
-                        subscription.formationId(), items.getLast().version());
-                sendMessage(new ControllerMessage.MetadataUpdate(items));
+                sendMessage(message);
             }
         }
 
@@ -104,7 +105,7 @@ final class RequestService {
     }
 
     private record ClientResponder(Client client, long correlationId) implements Responder {
-        /** Sends the metadata first, so a subscriber has received the effect of a request when it gets the response. */
+        /** Sends the metadata first, so a subscriber usually has the effect of a request before the response. */
         @Override
         public void sendResponse(byte[] body) {
             client.sendUpdates();

@@ -38,6 +38,23 @@ class TopicControlTest {
     }
 
     @Test
+    void streamsLargeEntryAndSnapshotInFragmentsAcrossConnectionReset() {
+        TestBroker interrupted = cluster.getBroker(3);
+        interrupted.process.pause();
+        Topic topic = new Topic("topic", 10_000, 3, List.of(), Map.of());
+        var response = cluster.sendAsync(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false));
+        cluster.scheduler.runForMs(100);
+        interrupted.process.resume();
+        cluster.scheduler.scheduleNanos(200_000, () -> cluster.network.resetConnections(interrupted.endpoint, 1));
+        cluster.waitUntil(response::isDone, 1_000);
+        assertThat(interrupted.lifecycle.getImage()).isEqualTo(cluster.getImage());
+
+        cluster.restartBroker(1);
+        assertThat(cluster.getBroker(1).lifecycle.getImage().topics())
+                .isEqualTo(cluster.getImage().topics());
+    }
+
+    @Test
     void refusesEachInvalidTopicWithItsOwnError() {
         cluster.createPartition("existing", 1);
         List<Topic> topics = List.of(

@@ -3,13 +3,17 @@ package io.runflat.controller.client;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.protocol.ClientMessage;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerMessage;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.transport.Connection;
 import io.runflat.transport.Transport;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +108,7 @@ public final class ControllerClient implements ControllerChannel {
             pingAgeMs += ControllerLink.TICK_MS;
             if (pingAgeMs >= PING_INTERVAL_MS) {
                 pingAgeMs = 0;
-                link.sendMessage(ClientMessage.CODEC, new ClientMessage.Ping());
+                sendMessage(new ClientMessage.Ping());
             }
             link.handleTick();
         }
@@ -129,10 +133,14 @@ public final class ControllerClient implements ControllerChannel {
         ControllerLocator.Selection selection = locator.getSelection();
         if (!call.inFlight && selection != null && link != null && link.isWritable()) {
             call.inFlight = true;
-            link.sendMessage(
-                    ClientMessage.CODEC,
-                    new ClientMessage.Request(
-                            call.correlationId, selection.formationId(), member.getKnownVersion(), call.request));
+            sendMessage(new ClientMessage.Request(
+                    call.correlationId, selection.formationId(), member.getKnownVersion(), call.request));
+        }
+    }
+
+    private void sendMessage(ClientMessage message) {
+        if (link != null) {
+            link.sendMessage(ClientMessage.CODEC, message);
         }
     }
 
@@ -145,11 +153,13 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     private final class LinkListener implements ControllerLink.Listener {
+        private ByteArrayOutputStream fragments = new ByteArrayOutputStream();
+
         @Override
         public void onConnected() {
             ClientMessage.Subscription subscription = member.createSubscription();
-            if (subscription != null && link != null) {
-                link.sendMessage(ClientMessage.CODEC, subscription);
+            if (subscription != null) {
+                sendMessage(subscription);
             }
             calls.values().forEach(ControllerClient.this::sendCall);
         }
@@ -161,9 +171,31 @@ public final class ControllerClient implements ControllerChannel {
                     withCall(response.correlationId(), call -> call.decodeResponse(response.body()));
                 case ControllerMessage.Failure failure ->
                     withCall(failure.correlationId(), call -> handleFailure(call, failure.error()));
-                case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(update);
+                case ControllerMessage.ItemFragment fragment -> {
+                    addFragment(fragment.bytes());
+                    sendMessage(new ClientMessage.FragmentAcknowledgement());
+                }
+                case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(joinFragments(update));
                 case ControllerMessage.Pong _ -> {}
             }
+        }
+
+        private void addFragment(byte[] bytes) {
+            if (fragments.size() > Connection.MAX_MESSAGE_SIZE) {
+                throw new MalformedDataException("Log item exceeds " + Connection.MAX_MESSAGE_SIZE + " bytes");
+            }
+            fragments.writeBytes(bytes);
+        }
+
+        private ControllerMessage.MetadataUpdate joinFragments(ControllerMessage.MetadataUpdate update) {
+            if (fragments.size() == 0 || update.items().isEmpty()) {
+                return update;
+            }
+            List<ControllerMessage.LogItem> items = new ArrayList<>(update.items());
+            addFragment(items.getFirst().bytes());
+            items.set(0, items.getFirst().replaceBytes(fragments.toByteArray()));
+            fragments = new ByteArrayOutputStream();
+            return new ControllerMessage.MetadataUpdate(items);
         }
 
         /** Does nothing if the call has timed out. */
@@ -176,6 +208,7 @@ public final class ControllerClient implements ControllerChannel {
 
         @Override
         public void onDisconnected() {
+            fragments = new ByteArrayOutputStream();
             calls.values().stream()
                     .filter(call -> call.inFlight)
                     .toList()

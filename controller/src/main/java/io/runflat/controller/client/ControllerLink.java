@@ -80,7 +80,7 @@ final class ControllerLink {
         } else if (silenceMs >= (connected ? silenceTimeoutMs : MIN_SILENCE_TIMEOUT_MS)) {
             CodeProbes.recordHit("controller.link_timed_out");
             if (connected) {
-                // A large snapshot on a slow network must eventually fit within the timeout.
+                // The round trip of a very slow network must eventually fit within the timeout.
                 silenceTimeoutMs = Math.min(2 * silenceTimeoutMs, MAX_SILENCE_TIMEOUT_MS);
             }
             disconnect();

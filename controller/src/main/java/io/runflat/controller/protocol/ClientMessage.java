@@ -18,4 +18,8 @@ public sealed interface ClientMessage {
 
     @WireTag(3)
     record Ping() implements ClientMessage {}
+
+    /** Answers each {@link ControllerMessage.ItemFragment}, and allows the controller to send one more. */
+    @WireTag(4)
+    record FragmentAcknowledgement() implements ClientMessage {}
 }

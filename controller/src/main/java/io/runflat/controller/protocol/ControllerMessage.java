@@ -24,6 +24,14 @@ public sealed interface ControllerMessage {
     @WireTag(4)
     record Pong() implements ControllerMessage {}
 
+    /** Leading bytes of the first item of the next update. A large item is sent in several such fragments. */
+    @WireTag(5)
+    record ItemFragment(byte[] bytes) implements ControllerMessage {}
+
     /** An entry or a snapshot of the metadata log that produces {@code version}. */
-    record LogItem(MetadataLog.Position position, long version, boolean snapshot, byte[] bytes) {}
+    record LogItem(MetadataLog.Position position, long version, boolean snapshot, byte[] bytes) {
+        public LogItem replaceBytes(byte[] newBytes) {
+            return new LogItem(position, version, snapshot, newBytes);
+        }
+    }
 }

@@ -1,0 +1,31 @@
+# Replica placement
+
+## Problem
+
+With replicas spread over the whole fleet, each broker replicates with all others in small messages, and one slow broker
+touches all of them. Placement should keep about 6 peers per broker, separate racks, and balance both one large topic and
+thousands of one-partition topics.
+
+## Design
+
+Disjoint groups of three give the fewest peers, but two brokers then take a failed broker's whole load, and the fleet must
+be a multiple of three. Instead, the brokers form a ring that interleaves the racks, and a partition's replicas are all
+within three eligible neighbours of each other, since any of them may lead. Within that constraint the choice is greedy.
+
+## What the first score got wrong
+
+It chose the follower with the fewest replicas of the topic, and used the cluster's counts only to break ties.
+`ReplicaPlacerTest` showed two defects:
+
+| Case | First score | Now |
+|---|---|---|
+| 60 brokers, 5 racks, 100 topics of 60 partitions: replicas per broker | 205 to 357 | 298 to 303 |
+| 200 brokers, 4 racks, 10 topics of 600: replicas per broker | 80 to 100 | 88 to 93 |
+| 60 brokers, 3 racks, 6,000 partitions: successors of one broker's 100 leaderships | 3 brokers, 1 to 50 each | 6 brokers, 16 or 17 each |
+
+Every topic made the same small error at the same place in the ring, so the errors added up; and the sweep around the ring
+kept choosing the same neighbours. Two terms were added together and not measured apart. One is the broker's deviation
+from the cluster's mean, limited to 3 replicas so that a new, empty broker does not attract a whole topic. The other is the
+number of the topic's partitions that the leader already shares with that follower.
+
+Adding a broker shifts the ring near it, so its neighbours have more than 6 peers until old partitions are reassigned.
