@@ -8,29 +8,20 @@ import io.runflat.storage.wal.WalFile;
  * The last record of a checkpoint.
  *
  * @param replayStart the images cover every entry that starts before this frame
- * @param walFileCount recovery expects at least this many WAL files
  * @param formationId a copy from the identity file, like {@code walSalt}
  */
 public record CheckpointSummary(
-        WalCursor replayStart,
-        int walFileCount,
-        long highestLogId,
-        long metadataVersion,
-        long formationId,
-        long walSalt) {
+        WalCursor replayStart, long highestLogId, long metadataVersion, long formationId, long walSalt) {
 
     static CheckpointSummary decodeSummary(ByteBuf input) {
         WalCursor cursor =
                 new WalCursor(new WalFile(input.readInt(), input.readInt()), input.readInt(), input.readLong());
-        return new CheckpointSummary(
-                cursor, input.readInt(), input.readLong(), input.readLong(), input.readLong(), input.readLong());
+        return new CheckpointSummary(cursor, input.readLong(), input.readLong(), input.readLong(), input.readLong());
     }
 
     ByteBuf encodeSummary(ByteBuf output) {
         output.writeInt(replayStart.file().index()).writeInt(replayStart.file().sizeBytes());
-        output.writeInt(replayStart.position())
-                .writeLong(replayStart.sequence())
-                .writeInt(walFileCount);
+        output.writeInt(replayStart.position()).writeLong(replayStart.sequence());
         return output.writeLong(highestLogId)
                 .writeLong(metadataVersion)
                 .writeLong(formationId)

@@ -122,7 +122,7 @@ public final class DirectoryRecovery {
         boolean walIntact = summary != null
                 && wal.replayEntries(summary.replayStart(), replayer::replayEntry)
                 && wal.getUnusableFiles().isEmpty()
-                && wal.getFileCount() >= summary.walFileCount();
+                && wal.getFileCount() >= identity.walFileCount();
         highestLogId = Math.max(replayer.getHighestLogId(), summary == null ? 0 : summary.highestLogId());
         metadataVersion = Math.max(wal.getMetadataVersion(), summary == null ? 0 : summary.metadataVersion());
 
@@ -137,7 +137,7 @@ public final class DirectoryRecovery {
                         walIntact);
             }
             // The ID changes first, because the new checkpoint erases the evidence of the loss.
-            identity = new Identity(DirectoryId.generate(random), identity.formationId(), identity.walSalt());
+            identity = identity.withDirectoryId(DirectoryId.generate(random)).withWalFileCount(wal.getFileCount());
             identity.writeIdentity(context);
             wal.discardFrames();
             writeCheckpoint(identity, wal);
@@ -147,8 +147,8 @@ public final class DirectoryRecovery {
 
     private Identity recreateIdentity(@Nullable CheckpointSummary summary) {
         return summary != null
-                ? new Identity(DirectoryId.NONE, summary.formationId(), summary.walSalt())
-                : new Identity(DirectoryId.NONE, DataDirectory.NO_FORMATION_ID, random.nextLong());
+                ? new Identity(DirectoryId.NONE, summary.formationId(), summary.walSalt(), 0)
+                : new Identity(DirectoryId.NONE, DataDirectory.NO_FORMATION_ID, random.nextLong(), 0);
     }
 
     private void writeCheckpoint(Identity identity, WalRecovery wal) throws IOException {
@@ -166,12 +166,7 @@ public final class DirectoryRecovery {
                 }
             }
             writer.commitCheckpoint(new CheckpointSummary(
-                    wal.getCursor(),
-                    wal.getFileCount(),
-                    highestLogId,
-                    metadataVersion,
-                    identity.formationId(),
-                    identity.walSalt()));
+                    wal.getCursor(), highestLogId, metadataVersion, identity.formationId(), identity.walSalt()));
         }
     }
 

@@ -10,12 +10,28 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** The content of the identity file. Its format version stands for the whole directory. */
-record Identity(DirectoryId directoryId, long formationId, long walSalt) {
+/**
+ * The content of the identity file. Its format version stands for the whole directory.
+ *
+ * @param walFileCount recovery expects at least this many WAL files
+ */
+record Identity(DirectoryId directoryId, long formationId, long walSalt, int walFileCount) {
     private static final String FILE_NAME = "identity";
     private static final int MAGIC = 0x52464944; // "RFID"
     private static final int FORMAT_VERSION = 1;
     private static final int MIN_SIZE = 3 * Integer.BYTES;
+
+    Identity withDirectoryId(DirectoryId value) {
+        return new Identity(value, formationId, walSalt, walFileCount);
+    }
+
+    Identity withFormationId(long value) {
+        return new Identity(directoryId, value, walSalt, walFileCount);
+    }
+
+    Identity withWalFileCount(int value) {
+        return new Identity(directoryId, formationId, walSalt, value);
+    }
 
     static boolean exists(DirectoryContext context) throws IOException {
         return context.fileSystem().exists(context.path().resolve(FILE_NAME));
@@ -42,14 +58,17 @@ record Identity(DirectoryId directoryId, long formationId, long walSalt) {
             throw new IOException(
                     path + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
         }
-        return new Identity(new DirectoryId(input.getLong()), input.getLong(), input.getLong());
+        return new Identity(new DirectoryId(input.getLong()), input.getLong(), input.getLong(), input.getInt());
     }
 
     /** Atomic and durable. */
     void writeIdentity(DirectoryContext context) throws IOException {
         ByteBuffer output =
                 ByteBuffer.allocate(FileSystem.BLOCK_SIZE).putInt(MAGIC).putInt(FORMAT_VERSION);
-        output.putLong(directoryId.value()).putLong(formationId).putLong(walSalt);
+        output.putLong(directoryId.value())
+                .putLong(formationId)
+                .putLong(walSalt)
+                .putInt(walFileCount);
         output.putInt(Checksums.computeChecksum(0, output, 0, output.position()));
         FileSystem fileSystem = context.fileSystem();
         Path temporaryPath = context.path().resolve(FILE_NAME + ".tmp");

@@ -56,7 +56,8 @@ final class RecoveredDirectory implements DataDirectory {
         this.random = random;
         this.orphanFiles = orphanFiles;
         this.checkpointer = new Checkpointer(services, stores, this::createSummary);
-        this.walFilePreparer = new WalFilePreparer(context, services.walFiles(), identity.walSalt());
+        this.walFilePreparer =
+                new WalFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordNewWalFile);
     }
 
     @Override
@@ -102,8 +103,7 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public CompletableFuture<Void> replaceId() {
         checkState(!started, "replaceId is not allowed after start");
-        return runInBackground(() ->
-                replaceIdentity(new Identity(DirectoryId.generate(random), getFormationId(), identity.walSalt())));
+        return runInBackground(() -> replaceIdentity(identity.withDirectoryId(DirectoryId.generate(random))));
     }
 
     @Override
@@ -113,7 +113,7 @@ final class RecoveredDirectory implements DataDirectory {
                 return;
             }
             if (formationId != getFormationId()) {
-                replaceIdentity(new Identity(getId(), formationId, identity.walSalt()));
+                replaceIdentity(identity.withFormationId(formationId));
                 checkpointer.requestCheckpoint();
             }
             started = true;
@@ -182,11 +182,14 @@ final class RecoveredDirectory implements DataDirectory {
     private CheckpointSummary createSummary(WalCursor replayStart) {
         return new CheckpointSummary(
                 replayStart,
-                services.walFiles().getFileCount(),
                 services.highestLogId().get(),
                 services.walWriter().getRequestedMetadataVersion(),
                 getFormationId(),
                 identity.walSalt());
+    }
+
+    private void recordNewWalFile() throws IOException {
+        replaceIdentity(identity.withWalFileCount(services.walFiles().getFileCount() + 1));
     }
 
     private void replaceIdentity(Identity replacement) throws IOException {

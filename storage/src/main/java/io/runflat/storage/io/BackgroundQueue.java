@@ -33,14 +33,16 @@ public final class BackgroundQueue {
     /** Paced tasks run in order. One that finds the disk full runs again until it succeeds, so it must be idempotent. */
     public void submitPacedTask(IoTask task) {
         pacedTasks.add(task);
-        if (pacedTaskCount.getAndIncrement() == 0) {
+        if (pacedTaskCount.getAndIncrement() == 0 && !status.isStopped()) {
             loop.submitTask(scheduler.getWriteDelayNanos(), this::runPacedTask);
         }
     }
 
     /** Runs {@code task} once, without waiting for the paced tasks. */
     public void submitTask(long delayNanos, IoTask task) {
-        loop.submitTask(delayNanos, () -> tryRunTask(task));
+        if (!status.isStopped()) {
+            loop.submitTask(delayNanos, () -> tryRunTask(task));
+        }
     }
 
     private void runPacedTask() {

@@ -104,7 +104,8 @@ public final class IoScheduler {
         long elapsedNanos = nowNanos - windowStartNanos;
         double readRate = readCosts.getPeakRate(elapsedNanos);
         if (readRate > MIN_READ_RATE) {
-            saturationRate = readRate + walCosts.getPeakRate(elapsedNanos) + writeCosts.getPeakRate(elapsedNanos);
+            double otherRate = walCosts.getPeakRate(elapsedNanos) + writeCosts.getPeakRate(elapsedNanos);
+            saturationRate = Math.clamp(getRateLimit(nowNanos), MIN_READ_RATE + otherRate, readRate + otherRate);
             limitStartNanos = nowNanos;
         } else if (commitCounts.getPeakRate(elapsedNanos) > MIN_COMMIT_RATE_FOR_BACKOFF) {
             intervalFactor = Math.min(MAX_INTERVAL_FACTOR, intervalFactor * 1.5);

@@ -94,7 +94,7 @@ final class ColdLogReader {
                 return;
             }
             // A segment that retention deleted during the query is not corrupt.
-            if (result instanceof ReadResult.Corrupt range && range.endOffset() > log.getStartOffset()) {
+            if (result instanceof ReadResult.Corrupt range && range.endOffset() > log.state.getFirstBatchOffset()) {
                 reportCorruption(range);
             }
             callback.accept(result);

@@ -31,8 +31,12 @@ public final class SegmentReader {
         return readBuffers.stream().map(ReadBuffer::getLoop).toList();
     }
 
-    /** {@code callback} runs on a read loop. {@code epochs} must not change. */
+    /** {@code callback} runs on any thread. {@code epochs} must not change. */
     public void submitQuery(Segment segment, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
+        if (context.status().isStopped()) {
+            callback.accept(new ReadResult.Unavailable());
+            return;
+        }
         int readBytes = query instanceof SegmentQuery.ReadBatches read
                 ? read.sizeBytes()
                 : Math.min(

@@ -2,13 +2,14 @@ package io.runflat.storage.wal;
 
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
-import io.runflat.common.file.FileSystem;
 import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.io.IoTask;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Zero-fills new WAL files ahead of the writer, because a synced write to an unwritten extent also commits the file
@@ -23,9 +24,15 @@ public final class WalFilePreparer {
     private final long salt;
     private final Path temporaryPath;
     private final ByteBuffer zeros;
+    private final IoTask beforeFirstUse;
     private boolean running;
 
-    public WalFilePreparer(DirectoryContext context, WalFilePool pool, long salt) {
+    /** A complete file that has not joined the pool, because the disk was full. */
+    private @Nullable WalFile unpublishedFile;
+
+    /** {@code beforeFirstUse} durably counts a new file before it joins the pool, so that recovery notices its loss. */
+    public WalFilePreparer(DirectoryContext context, WalFilePool pool, long salt, IoTask beforeFirstUse) {
+        this.beforeFirstUse = beforeFirstUse;
         this.context = context;
         this.pool = pool;
         this.salt = salt;
@@ -33,7 +40,13 @@ public final class WalFilePreparer {
         this.zeros = Blocks.allocateBuffer(context.config().segments().ioBytes());
     }
 
-    public void prepareFileIfNeeded() {
+    public void prepareFileIfNeeded() throws IOException {
+        if (unpublishedFile != null) {
+            context.fileSystem().syncDirectory(context.path().resolve(WalFile.DIRECTORY_NAME));
+            beforeFirstUse.run();
+            pool.addFreeFile(unpublishedFile);
+            unpublishedFile = null;
+        }
         if (!running && pool.needsNewFile() && (!context.status().isFull() || pool.getFreeCount() == 0)) {
             running = true;
             context.background().submitTask(0, () -> continueFile(0));
@@ -50,7 +63,9 @@ public final class WalFilePreparer {
                 context.background().submitTask(delayNanos, () -> continueFile(position + length));
                 return;
             }
-            publishFile(new WalFile(pool.allocateIndex(), fileBytes));
+            WalFile file = new WalFile(pool.allocateIndex(), fileBytes);
+            context.fileSystem().renameFile(temporaryPath, context.path().resolve(file.getRelativePath()));
+            unpublishedFile = file;
         } catch (DiskFullException e) {
             running = false;
             context.fileSystem().deleteIfExists(temporaryPath);
@@ -73,12 +88,5 @@ public final class WalFilePreparer {
                 file.sync();
             }
         }
-    }
-
-    private void publishFile(WalFile file) throws IOException {
-        FileSystem fileSystem = context.fileSystem();
-        fileSystem.renameFile(temporaryPath, context.path().resolve(file.getRelativePath()));
-        fileSystem.syncDirectory(context.path().resolve(WalFile.DIRECTORY_NAME));
-        pool.addFreeFile(file);
     }
 }

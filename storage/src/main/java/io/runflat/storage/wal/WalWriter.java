@@ -96,8 +96,10 @@ public final class WalWriter {
     }
 
     void enqueueEntries(WalSubmitter submitter, List<WalEntry> entries) {
-        builder.enqueueEntries(submitter, entries);
-        activateIfIdle();
+        if (!context.status().isStopped()) {
+            builder.enqueueEntries(submitter, entries);
+            activateIfIdle();
+        }
     }
 
     private void activateIfIdle() {

@@ -1,0 +1,153 @@
+package io.runflat.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.testkit.SimulatedEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random operations against a model, with stalls, full disks, and crashes in the middle of random file operations. {@code
+ * -Dstorage.firstSeed} and {@code -Dstorage.seedCount} select other seeds.
+ */
+final class CrashModelTest {
+    private static final long FIRST_SEED = Long.getLong("storage.firstSeed", 0);
+    private static final long SEED_COUNT = Long.getLong("storage.seedCount", 40);
+    private static final int RESTART_COUNT = 8;
+
+    @Test
+    void recoversAStateNoOlderThanTheDurableOne() {
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(CrashModelTest::runSeed);
+
+        assertThat(CodeProbes.getCounts())
+                .containsKeys(
+                        "storage.checkpoint",
+                        "storage.cold_read",
+                        "storage.incomplete_entry_dropped",
+                        "storage.tail_eviction",
+                        "storage.torn_tail",
+                        "storage.wal_without_free_file",
+                        "storage.write_without_space");
+    }
+
+    @Test
+    void replaysASeedExactly() {
+        assertThat(runSeed(FIRST_SEED)).isEqualTo(runSeed(FIRST_SEED));
+    }
+
+    private static long runSeed(long seed) {
+        try {
+            return new Run(seed).runRestarts();
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("Seed " + seed + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    private static final class Run {
+        private final SimulatedStorage storage;
+        private final RandomGenerator random;
+        private final List<ModelledLog> logs = new ArrayList<>();
+        private int lastEpoch;
+
+        Run(long seed) {
+            storage = new SimulatedStorage(seed);
+            random = storage.scheduler.createRandom();
+            for (int count = random.nextInt(1, 7); logs.size() < count; ) {
+                logs.add(new ModelledLog(storage, random, logs.size(), () -> ++lastEpoch));
+            }
+        }
+
+        long runRestarts() {
+            DirectoryId id = storage.startDirectory().directory.getId();
+            for (int restart = 0; restart < RESTART_COUNT; restart++) {
+                boolean closesCleanly = random.nextInt(6) == 0;
+                if (!closesCleanly) {
+                    storage.fileSystem.getFaults().crashAfterOperations(random.nextInt(900));
+                }
+                applyOperations();
+                long sequence = storage.directory.getDurableSequence();
+                storage.fileSystem.setFull(false);
+                if (closesCleanly) {
+                    closeDirectory();
+                }
+                crashProcess();
+                if (random.nextInt(4) == 0) {
+                    crashDuringRecovery();
+                }
+                storage.shardCount = random.nextInt(1, 4);
+                storage.config = StorageConfig.createTiny().withMemoryBudget(random.nextInt(64, 192) * 1024L);
+                storage.openDirectory();
+
+                assertThat(storage.directory.getId()).isEqualTo(id);
+                assertThat(storage.directory.getDurableSequence()).isGreaterThanOrEqualTo(sequence);
+                logs.forEach(ModelledLog::checkRecoveredState);
+                storage.scheduler.runUntilComplete(storage.directory.start(SimulatedStorage.FORMATION_ID));
+            }
+            return storage.scheduler.getFingerprint();
+        }
+
+        private void applyOperations() {
+            for (int step = 0; step < 700 && storage.process.isRunning(); step++) {
+                // The minimum of two draws makes the low indexes hot.
+                ModelledLog log = logs.get(Math.min(random.nextInt(logs.size()), random.nextInt(logs.size())));
+                log.applyRandomOperation();
+                log.observeDurablePosition();
+                if (random.nextInt(3) == 0) {
+                    storage.scheduler.runForMs(random.nextInt(50) == 0 ? 300 : random.nextInt(4));
+                    logs.forEach(ModelledLog::observeDurablePosition);
+                }
+                if (random.nextInt(200) == 0) {
+                    injectTemporaryFault();
+                }
+            }
+            assertThat(storage.directory.getHealth()).isNotEqualTo(DirectoryHealth.FAILED);
+        }
+
+        private void injectTemporaryFault() {
+            if (random.nextInt(4) == 0) {
+                storage.fileSystem.setFull(true);
+                storage.scheduler.scheduleMs(random.nextInt(200), () -> storage.fileSystem.setFull(false));
+            } else {
+                SimulatedEventLoop loop = random.nextBoolean() ? storage.walLoop : storage.backgroundLoop;
+                loop.setStalled(true);
+                storage.scheduler.scheduleMs(random.nextInt(800), () -> loop.setStalled(false));
+            }
+        }
+
+        private void closeDirectory() {
+            storage.closeDirectory();
+            storage.scheduler.runForMs(1_000);
+            logs.forEach(ModelledLog::observeDurablePosition);
+            logs.forEach(ModelledLog::expectLastState);
+            assertThat(storage.process.getAllocatedBytes())
+                    .as("unreleased bytes")
+                    .isZero();
+            assertThat(storage.fileSystem.getOpenHandleCount()).as("open files").isZero();
+        }
+
+        private void crashDuringRecovery() {
+            storage.fileSystem.getFaults().crashAfterOperations(random.nextInt(12));
+            CompletableFuture<DataDirectory> opened = storage.beginOpen(storage.fileSystem);
+            storage.scheduler.runUntil(
+                    () -> opened.isDone() || !storage.process.isRunning(), SimulatedStorage.TIMEOUT_MS);
+            crashProcess();
+        }
+
+        private void crashProcess() {
+            storage.process.crash();
+            storage.fileSystem.setFull(false);
+            if (random.nextInt(3) == 0) {
+                storage.fileSystem.crashProcess();
+            } else {
+                storage.fileSystem.losePower();
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.runflat.storage;
+
+import static io.runflat.common.DirectoryHealth.DEGRADED;
+import static io.runflat.common.DirectoryHealth.FAILED;
+import static io.runflat.common.DirectoryHealth.FULL;
+import static io.runflat.common.DirectoryHealth.HEALTHY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
+import io.runflat.testkit.file.DiskFaults.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class DirectoryHealthTest {
+    private final SimulatedStorage storage = new SimulatedStorage(3).startDirectory();
+    private final PartitionLog log = storage.createLog(0);
+
+    @Test
+    void stallOfTwoSecondsIsAbsorbed() {
+        storage.waitUntilDurable(log);
+        storage.walLoop.setStalled(true);
+        storage.backgroundLoop.setStalled(true);
+        List<TestBatch> batches = List.of(storage.appendBatch(log, 500), storage.appendBatch(log, 500));
+        log.advanceCommittedOffset(2);
+
+        assertHealthStays(HEALTHY, 2_000);
+        assertThat(log.getDurableOffset()).isZero();
+        assertThat(storage.getStore(0).getUnsyncedBytes()).isEqualTo(1_000);
+        assertThat(storage.getStore(0).hasSpareBandwidth()).isFalse();
+        storage.assertLogEndsWith(log, batches);
+        storage.walLoop.setStalled(false);
+        storage.backgroundLoop.setStalled(false);
+        assertHealthStays(HEALTHY, 2_000);
+        assertThat(log.getDurableOffset()).isEqualTo(2);
+        assertThat(storage.getStore(0).hasSpareBandwidth()).isTrue();
+    }
+
+    @Test
+    void longStallDegradesAndEachRelapseDoublesTheHealthyPeriod() {
+        for (long healthyPeriodMs : new long[] {3_000, 6_000, 12_000}) {
+            storage.walLoop.setStalled(true);
+            storage.appendBatch(log, 100);
+            waitForHealth(DEGRADED, 2_700);
+            storage.walLoop.setStalled(false);
+            assertHealthStays(DEGRADED, healthyPeriodMs - 200);
+            waitForHealth(HEALTHY, 400);
+        }
+    }
+
+    @Test
+    void slowProbesKeepTheDirectoryDegraded() {
+        storage.walLoop.setStalled(true);
+        waitForHealth(DEGRADED, 2_700);
+        storage.walLoop.setLatencyNanos(800_000_000, 800_000_000);
+        storage.walLoop.setStalled(false);
+
+        assertHealthStays(DEGRADED, 20_000);
+    }
+
+    @Test
+    void stalledReadDegrades() {
+        storage.appendCommittedBatches(log, 400, 500);
+        storage.readLoop.setStalled(true);
+
+        assertThat(log.read(0, 1, 100, true, (_, _, _) -> {})).isEqualTo(ReadStatus.PENDING);
+        waitForHealth(DEGRADED, 2_700);
+    }
+
+    @Test
+    void slowFlushDegradesBeforeMemoryIsExhausted() {
+        storage.backgroundLoop.setLatencyNanos(200_000_000, 200_000_000);
+        for (int count = 0; count < 200 && storage.directory.getHealth() == HEALTHY; count++) {
+            assertThat(storage.getStore(0).hasCapacity(1_000)).isTrue();
+            storage.appendBatch(log, 1_000);
+            log.advanceCommittedOffset(log.getEndOffset());
+            storage.scheduler.runForMs(20);
+        }
+
+        assertThat(storage.directory.getHealth()).isEqualTo(DEGRADED);
+    }
+
+    @Test
+    void processPauseDoesNotDegrade() {
+        storage.scheduler.runForMs(500);
+        storage.appendBatch(log, 100);
+        storage.scheduler.runUntil(() -> storage.getStore(0).getUnsyncedBytes() > 0, 10);
+        storage.walLoop.setLatencyNanos(300_000_000, 300_000_000);
+        storage.scheduler.runForMs(1);
+        storage.process.pause();
+        storage.scheduler.runForMs(10_000);
+        storage.process.resume();
+
+        assertHealthStays(HEALTHY, 3_000);
+    }
+
+    @Test
+    void fullDiskRefusesAppendsServesReadsAndClearsByItself() {
+        List<TestBatch> batches = new ArrayList<>(storage.appendCommittedBatches(log, 400, 500));
+        storage.fileSystem.setFull(true);
+        batches.add(storage.appendBatch(log, 9_000));
+        log.advanceCommittedOffset(log.getEndOffset());
+        waitForHealth(FULL, 200);
+
+        assertHealthStays(FULL, 10_000);
+        assertThat(storage.getStore(0).hasCapacity(100)).isFalse();
+        storage.assertLogEndsWith(log, batches);
+        storage.fileSystem.setFull(false);
+        waitForHealth(HEALTHY, 1_000);
+        batches.addAll(storage.appendCommittedBatches(log, 400, 500));
+        storage.restartAfterPowerLoss();
+        storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    @Test
+    void retentionClearsAFullDisk() {
+        storage.fileSystem.setCapacityBytes(1_200_000);
+        log.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 20_000, Long.MAX_VALUE));
+        while (storage.directory.getHealth() != FULL) {
+            storage.appendCommittedBatches(log, 1, 1_000);
+        }
+        assertHealthStays(FULL, 2_000);
+
+        log.setConfig(new LogConfig(LogConfig.UNLIMITED, 40_000, 20_000, Long.MAX_VALUE));
+        waitForHealth(HEALTHY, 2_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WRITE,.wal", "WRITE,.log", "SYNC,.log", "WRITE,.index", "SYNC,checkpoint.tmp", "SYNC,segments"})
+    void ioErrorFailsTheDirectoryAndLosesNothingDurable(Operation operation, String suffix) {
+        List<TestBatch> batches = new ArrayList<>(storage.appendCommittedBatches(log, 1, 500));
+        storage.fileSystem.getFaults().failOperations((type, path) -> type == operation && path.endsWith(suffix));
+        while (storage.getStore(0).hasCapacity(500) && batches.size() < 1_000) {
+            batches.add(storage.appendBatch(log, 500));
+            log.advanceCommittedOffset(log.getEndOffset());
+            storage.scheduler.runForMs(3);
+        }
+
+        assertHealthStays(FAILED, 10_000);
+        assertThat(storage.fileSystem.getFaults().getErrorCount())
+                .as("attempts of the failed operation")
+                .isEqualTo(1);
+        long durableOffset = log.getDurableOffset();
+        log.appendMarker(2);
+        log.truncateTo(new LogPosition(1, log.getEndOffset()));
+        storage.assertLogEndsWith(log, batches.subList(batches.size() - 1, batches.size()));
+        storage.closeDirectory();
+        storage.fileSystem.getFaults().clearFaults();
+        storage.restartAfterPowerLoss();
+        long endOffset = storage.findLog(0).getEndOffset();
+        assertThat(endOffset).isGreaterThanOrEqualTo(durableOffset);
+        storage.assertLogEndsWith(storage.findLog(0), batches.subList(0, (int) endOffset));
+    }
+
+    @Test
+    void readErrorFailsTheDirectory() {
+        storage.appendCommittedBatches(log, 400, 500);
+        storage.fileSystem.getFaults().failOperations((type, path) -> type == Operation.READ && path.endsWith(".log"));
+        storage.backgroundLoop.setStalled(true);
+
+        assertThat(storage.readOnce(log, 0, 100, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+        assertThat(storage.directory.getHealth()).isEqualTo(FAILED);
+        assertThat(storage.findByTimestamp(log, 0, 0)).isEqualTo(new BatchLookup.Failed());
+    }
+
+    private void waitForHealth(DirectoryHealth expected, long timeoutMs) {
+        storage.scheduler.runUntil(() -> storage.directory.getHealth() == expected, timeoutMs);
+    }
+
+    private void assertHealthStays(DirectoryHealth expected, long durationMs) {
+        storage.scheduler.tryRunUntil(() -> storage.directory.getHealth() != expected, durationMs);
+        assertThat(storage.directory.getHealth()).isEqualTo(expected);
+    }
+}

@@ -1,0 +1,242 @@
+package io.runflat.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.LogPosition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+import java.util.random.RandomGenerator;
+
+/** Applies random operations to one partition and to its model, and compares them. Epochs are never reused. */
+final class ModelledLog {
+    private static final int PRODUCER_COUNT = 3;
+
+    private final SimulatedStorage storage;
+    private final RandomGenerator random;
+    private final int partitionIndex;
+    private final IntSupplier epochSource;
+
+    /** Every state that a crash may leave, oldest first. */
+    private final List<LogModel> states = new ArrayList<>(List.of(LogModel.EMPTY));
+
+    private long durableStartOffset;
+    private long highestStartOffset;
+
+    ModelledLog(SimulatedStorage storage, RandomGenerator random, int partitionIndex, IntSupplier epochSource) {
+        this.storage = storage;
+        this.random = random;
+        this.partitionIndex = partitionIndex;
+        this.epochSource = epochSource;
+    }
+
+    void applyRandomOperation() {
+        PartitionLog log = storage.findLog(partitionIndex);
+        if (log == null) {
+            log = storage.getStore(partitionIndex).createLog(SimulatedStorage.getPartitionId(partitionIndex));
+        }
+        long retentionBytes = partitionIndex % 3 == 2 ? 20_000 : LogConfig.UNLIMITED;
+        log.setConfig(new LogConfig(LogConfig.UNLIMITED, retentionBytes, 12_000, Long.MAX_VALUE));
+        int choice = random.nextInt(1_000);
+        if (log.getEndEpoch() == LogPosition.NO_EPOCH || choice < 20) {
+            appendMarker(log);
+        } else if (choice < 660) {
+            appendBatch(log);
+        } else if (choice < 880) {
+            log.advanceCommittedOffset(pickPosition(log).offset());
+        } else if (choice < 900) {
+            truncateLog(log);
+        } else if (choice < 905) {
+            advanceStartOffset(log);
+        } else if (choice < 907) {
+            resetLog(log);
+        } else if (choice < 909) {
+            storage.getStore(partitionIndex).deleteLog(log);
+            forgetStartOffset();
+            states.add(LogModel.EMPTY);
+        } else {
+            checkRandomRead(log);
+        }
+    }
+
+    /** Drops the states that precede what the log has reported durable. */
+    void observeDurablePosition() {
+        PartitionLog log = storage.findLog(partitionIndex);
+        if (log != null) {
+            LogPosition durable = SimulatedStorage.getDurablePosition(log);
+            highestStartOffset = Math.max(highestStartOffset, log.getStartOffset());
+            assertThat(log.getEndPosition()).isEqualTo(states.getLast().getEndPosition());
+            assertThat(states.getLast().containsPosition(durable))
+                    .as("durable position %s is in the log", durable)
+                    .isTrue();
+            while (!states.getFirst().containsPosition(durable)) {
+                states.removeFirst();
+            }
+        }
+    }
+
+    /** After a clean close, only the last state is valid. */
+    void expectLastState() {
+        states.subList(0, states.size() - 1).clear();
+    }
+
+    void checkRecoveredState() {
+        PartitionLog log = storage.findLog(partitionIndex);
+        LogPosition end = log == null ? LogPosition.EMPTY : log.getEndPosition();
+        Optional<LogModel> recovered = states.stream()
+                .filter(state -> state.getEndPosition().equals(end))
+                .findFirst();
+        assertThat(recovered)
+                .as("partition %d ends at %s, a state no older than its durable one", partitionIndex, end)
+                .isPresent();
+        states.clear();
+        states.add(recovered.orElseThrow());
+        if (log != null) {
+            assertThat(log.getStartOffset()).isGreaterThanOrEqualTo(durableStartOffset);
+            assertThat(log.getStartOffset())
+                    .isLessThanOrEqualTo(Math.min(highestStartOffset, log.getCommittedOffset()));
+            assertThat(SimulatedStorage.getDurablePosition(log)).isEqualTo(end);
+            checkContent(log);
+            // As after an election: a position that the crash removed must not return with other content.
+            appendMarker(log);
+        }
+    }
+
+    private void checkContent(PartitionLog log) {
+        List<TestBatch> visible = listVisibleBatches(log);
+        if (!visible.isEmpty()) {
+            storage.assertLogEndsWith(log, visible);
+        }
+        for (TestBatch batch : visible) {
+            assertThat(log.getEpochHistory().findEpochOfOffset(batch.baseOffset()))
+                    .isEqualTo(batch.epoch());
+        }
+        checkProducers(log);
+        List<TestBatch> committed = visible.stream()
+                .filter(batch -> batch.baseOffset() < log.getCommittedOffset())
+                .toList();
+        long timestampMs = random.nextLong(900, 1_000);
+        assertLookup(
+                storage.findByTimestamp(log, timestampMs, 0),
+                committed.stream()
+                        .filter(batch -> batch.timestampMs() >= timestampMs)
+                        .findFirst());
+        assertLookup(
+                storage.findMaxTimestamp(log),
+                committed.stream().min(Comparator.comparingLong(batch -> -batch.timestampMs())));
+    }
+
+    private static void assertLookup(BatchLookup actual, Optional<TestBatch> expected) {
+        if (expected.isEmpty()) {
+            assertThat(actual).isEqualTo(new BatchLookup.NotFound());
+        } else {
+            assertThat(((BatchLookup.Found) actual).batch())
+                    .isEqualTo(expected.get().toBytes());
+        }
+    }
+
+    private void checkProducers(PartitionLog log) {
+        for (long producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
+            List<TestBatch> batches =
+                    states.getLast().listBatchesOfProducer(producerId).reversed();
+            for (int age = 0; age < Math.min(6, batches.size()); age++) {
+                TestBatch batch = batches.get(age);
+                assertThat(log.getProducerHistory()
+                                .classifyBatch(producerId, (short) 0, batch.baseSequence(), batch.recordCount()))
+                        .isEqualTo(age < 5 ? batch.baseOffset() : ProducerHistory.OUT_OF_ORDER_SEQUENCE);
+            }
+            assertThat(log.getProducerHistory()
+                            .classifyBatch(
+                                    producerId, (short) 0, states.getLast().getNextSequence(producerId), 1))
+                    .isEqualTo(ProducerHistory.NEXT_IN_SEQUENCE);
+        }
+    }
+
+    private void appendMarker(PartitionLog log) {
+        int epoch = epochSource.getAsInt();
+        log.appendMarker(epoch);
+        states.add(states.getLast().withMarker(epoch));
+    }
+
+    private void appendBatch(PartitionLog log) {
+        int sizeBytes = random.nextInt(40) == 0 ? random.nextInt(2_000, 20_000) : random.nextInt(61, 900);
+        if (storage.getStore(partitionIndex).hasCapacity(sizeBytes)) {
+            long producerId = random.nextLong(-1, PRODUCER_COUNT);
+            TestBatch batch = new TestBatch(
+                    log.getEndEpoch(),
+                    log.getEndOffset(),
+                    random.nextInt(1, 4),
+                    sizeBytes,
+                    random.nextLong(1_000),
+                    producerId,
+                    states.getLast().getNextSequence(producerId));
+            batch.appendTo(log);
+            states.add(states.getLast().withBatch(batch));
+        }
+    }
+
+    private void truncateLog(PartitionLog log) {
+        LogPosition position = pickPosition(log);
+        log.truncateTo(position);
+        states.add(states.getLast().truncateTo(position));
+        checkProducers(log);
+        appendMarker(log);
+    }
+
+    private void advanceStartOffset(PartitionLog log) {
+        long offset = random.nextLong(log.getStartOffset(), log.getCommittedOffset() + 1);
+        long baseOffset = states.getLast().baseOffset();
+        log.advanceStartOffset(offset, () -> {
+            if (log.equals(storage.findLog(partitionIndex))
+                    && baseOffset == states.getLast().baseOffset()) {
+                durableStartOffset = Math.max(durableStartOffset, offset);
+            }
+        });
+    }
+
+    private void resetLog(PartitionLog log) {
+        LogPosition start = new LogPosition(epochSource.getAsInt(), log.getEndOffset() + random.nextInt(1, 100));
+        log.resetTo(new LogSnapshot(start, new byte[0]));
+        assertThat(SimulatedStorage.getDurablePosition(log)).isEqualTo(LogPosition.EMPTY);
+        forgetStartOffset();
+        states.add(new LogModel(List.of(start), List.of(), start.offset()));
+    }
+
+    private void forgetStartOffset() {
+        durableStartOffset = 0;
+    }
+
+    private LogPosition pickPosition(PartitionLog log) {
+        List<LogPosition> positions = states.getLast().listPositionsFrom(log.getCommittedOffset());
+        return random.nextBoolean() ? positions.getLast() : positions.get(random.nextInt(positions.size()));
+    }
+
+    private void checkRandomRead(PartitionLog log) {
+        List<TestBatch> visible = listVisibleBatches(log);
+        if (visible.isEmpty()) {
+            return;
+        }
+        int firstIndex = random.nextInt(visible.size());
+        int maxBytes = random.nextInt(6_000);
+        ByteBuf output = Unpooled.buffer();
+        long offset = visible.get(firstIndex).getEndOffset() - 1;
+        ReadStatus status = log.read(offset, log.getEndOffset(), maxBytes, true, output::writeBytes);
+        assertThat(status).isEqualTo(output.isReadable() ? ReadStatus.OK : ReadStatus.PENDING);
+        assertThat(output.readableBytes())
+                .isLessThanOrEqualTo(Math.max(maxBytes, visible.get(firstIndex).sizeBytes()));
+        for (int index = firstIndex; output.isReadable(); index++) {
+            assertThat(output.readSlice(visible.get(index).sizeBytes()))
+                    .isEqualTo(visible.get(index).encodeBatch());
+        }
+    }
+
+    private List<TestBatch> listVisibleBatches(PartitionLog log) {
+        return states.getLast().batches().stream()
+                .filter(batch -> batch.getEndOffset() > log.getStartOffset())
+                .toList();
+    }
+}

@@ -1,0 +1,91 @@
+package io.runflat.storage;
+
+import static io.runflat.storage.ProducerHistory.NEXT_IN_SEQUENCE;
+import static io.runflat.storage.ProducerHistory.OUT_OF_ORDER_SEQUENCE;
+import static io.runflat.storage.ProducerHistory.STALE_PRODUCER_EPOCH;
+import static io.runflat.storage.ProducerHistory.UNKNOWN_PRODUCER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.storage.history.ProducerTable;
+import org.junit.jupiter.api.Test;
+
+final class ProducerTableTest {
+    private static final int PRODUCER_EPOCH_INDEX = 51;
+
+    private final ProducerTable table = new ProducerTable();
+
+    @Test
+    void newProducerOrEpochStartsAtSequenceZero() {
+        assertThat(classifyBatch(1, 0, 0, 1)).isEqualTo(NEXT_IN_SEQUENCE);
+        assertThat(classifyBatch(1, 0, 4, 1)).isEqualTo(UNKNOWN_PRODUCER);
+        recordBatch(1, 3, 0, 2, 100, 0);
+
+        assertThat(classifyBatch(1, 2, 2, 1)).isEqualTo(STALE_PRODUCER_EPOCH);
+        assertThat(classifyBatch(1, 4, 2, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+        assertThat(classifyBatch(1, 4, 0, 2)).isEqualTo(NEXT_IN_SEQUENCE);
+        assertThat(classifyBatch(1, 3, 0, 2)).isEqualTo(100);
+        assertThat(classifyBatch(1, 3, 0, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+    }
+
+    @Test
+    void sequenceWrapsAfterTheMaximum() {
+        recordBatch(1, 0, Integer.MAX_VALUE - 1, 3, 0, 0);
+
+        assertThat(classifyBatch(1, 0, 1, 1)).isEqualTo(NEXT_IN_SEQUENCE);
+    }
+
+    @Test
+    void truncationRestoresThePreviousEpochAndItsBatches() {
+        for (int index = 0; index < 12; index++) {
+            recordBatch(1, index / 6, index % 6, 1, index, 0);
+        }
+        table.truncateTo(6);
+
+        assertThat(classifyBatch(1, 0, 1, 1)).isEqualTo(1);
+        assertThat(classifyBatch(1, 0, 6, 1)).isEqualTo(NEXT_IN_SEQUENCE);
+        table.truncateTo(0);
+        assertThat(classifyBatch(1, 0, 6, 1)).isEqualTo(UNKNOWN_PRODUCER);
+    }
+
+    @Test
+    void onlyOldAndCommittedProducersExpire() {
+        recordBatch(1, 0, 0, 1, 0, 1_000);
+        recordBatch(2, 0, 0, 1, 1, 9_000);
+        recordBatch(3, 0, 0, 1, 2, 1_000);
+        table.advanceCommittedOffset(2);
+        table.expireProducers(5_000, 2);
+
+        assertThat(classifyBatch(1, 0, 1, 1)).isEqualTo(UNKNOWN_PRODUCER);
+        assertThat(classifyBatch(2, 0, 0, 1)).isEqualTo(1);
+        assertThat(classifyBatch(3, 0, 0, 1)).isEqualTo(2);
+    }
+
+    @Test
+    void encodingKeepsAgesAndTakes104BytesPerProducer() {
+        int producerCount = 300_000;
+        for (int id = 0; id < producerCount; id++) {
+            recordBatch(id, 0, 0, 1, id, id);
+        }
+        table.advanceCommittedOffset(producerCount);
+        ByteBuf encoded = Unpooled.buffer();
+        table.encodeCommittedRows(encoded, producerCount);
+        assertThat(encoded.readableBytes()).isEqualTo(Integer.BYTES + 104 * producerCount);
+
+        table.decodeRows(encoded, -1_000_000);
+        table.expireProducers(-1_000_010, producerCount);
+
+        assertThat(classifyBatch(producerCount - 10, 0, 0, 1)).isEqualTo(producerCount - 10);
+        assertThat(classifyBatch(producerCount - 11, 0, 1, 1)).isEqualTo(UNKNOWN_PRODUCER);
+    }
+
+    private void recordBatch(long producerId, int epoch, int baseSequence, int recordCount, long offset, long nowMs) {
+        ByteBuf batch = new TestBatch(1, offset, recordCount, 61, 0, producerId, baseSequence).encodeBatch();
+        table.recordBatch(batch.setShort(PRODUCER_EPOCH_INDEX, epoch), 0, nowMs);
+    }
+
+    private long classifyBatch(long producerId, int epoch, int baseSequence, int recordCount) {
+        return table.classifyBatch(producerId, (short) epoch, baseSequence, recordCount);
+    }
+}

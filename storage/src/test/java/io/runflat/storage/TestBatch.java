@@ -1,0 +1,55 @@
+package io.runflat.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.RecordBatches;
+import java.util.SplittableRandom;
+
+/** A batch whose payload is determined by its fields. */
+record TestBatch(
+        int epoch,
+        long baseOffset,
+        int recordCount,
+        int sizeBytes,
+        long timestampMs,
+        long producerId,
+        int baseSequence) {
+
+    static TestBatch createNext(PartitionLog log, int sizeBytes, long timestampMs) {
+        return new TestBatch(log.getEndEpoch(), log.getEndOffset(), 1, sizeBytes, timestampMs, -1, -1);
+    }
+
+    long getEndOffset() {
+        return baseOffset + recordCount;
+    }
+
+    ByteBuf encodeBatch() {
+        byte[] bytes = new byte[sizeBytes];
+        new SplittableRandom(baseOffset * 31 + epoch + timestampMs).nextBytes(bytes);
+        ByteBuf buffer = Unpooled.wrappedBuffer(bytes).clear();
+        buffer.writeLong(baseOffset).writeInt(sizeBytes - 12).writeInt(epoch).writeByte(RecordBatches.MAGIC);
+        buffer.writeInt(0)
+                .writeShort(0)
+                .writeInt(recordCount - 1)
+                .writeLong(timestampMs)
+                .writeLong(timestampMs);
+        buffer.writeLong(producerId).writeShort(0).writeInt(baseSequence).writeInt(recordCount);
+        RecordBatches.setAttributesAndMaxTimestamp(buffer.writerIndex(sizeBytes), 0, (short) 0, timestampMs);
+        return buffer;
+    }
+
+    byte[] toBytes() {
+        return ByteBufUtil.getBytes(encodeBatch());
+    }
+
+    void appendTo(PartitionLog log) {
+        log.appendBatch(encodeBatch(), 0, sizeBytes);
+    }
+
+    static ByteBuf encodeBatches(Iterable<TestBatch> batches) {
+        ByteBuf output = Unpooled.buffer();
+        batches.forEach(batch -> output.writeBytes(batch.encodeBatch()));
+        return output;
+    }
+}

@@ -1,0 +1,44 @@
+package io.runflat.storage.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.LogPosition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class EpochTableTest {
+    private final EpochTable table = new EpochTable(() -> 30);
+
+    /** Epoch 4 has no records. */
+    @BeforeEach
+    void appendMarkers() {
+        table.appendMarker(2, 0);
+        table.appendMarker(4, 10);
+        table.appendMarker(6, 10);
+        table.appendMarker(8, 20);
+    }
+
+    @Test
+    void findsEndsMarkersAndEpochs() {
+        assertThat(table.findEpochEnd(1)).isNull();
+        assertThat(table.findEpochEnd(5)).isEqualTo(new LogPosition(4, 10));
+        assertThat(table.findEpochEnd(9)).isEqualTo(new LogPosition(8, 30));
+        assertThat(table.findNextMarker(LogPosition.NO_EPOCH)).isEqualTo(new LogPosition(2, 0));
+        assertThat(table.findNextMarker(4)).isEqualTo(new LogPosition(6, 10));
+        assertThat(table.findNextMarker(8)).isNull();
+        assertThat(table.findEpochOfOffset(9)).isEqualTo(2);
+        assertThat(table.findEpochOfOffset(10)).isEqualTo(6);
+    }
+
+    @Test
+    void keepsEpochsThatEndAtTheStartOffset() {
+        EpochTable copy = table.createCopy();
+        table.removeEpochsEndingBelow(10);
+        assertThat(table.findEpochEnd(2)).isEqualTo(new LogPosition(2, 10));
+
+        table.removeEpochsEndingBelow(11);
+        assertThat(table.findEpochEnd(4)).isNull();
+        assertThat(table.findEpochOfOffset(11)).isEqualTo(6);
+        assertThat(copy.findEpochOfOffset(0)).isEqualTo(2);
+    }
+}
