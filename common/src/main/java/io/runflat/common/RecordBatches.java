@@ -96,6 +96,16 @@ public final class RecordBatches {
         buffer.setInt(index + CHECKSUM, computeChecksum(buffer, index));
     }
 
+    /** Appends a batch without records or timestamp that occupies {@code offsetCount} offsets. */
+    public static void writeEmptyBatch(ByteBuf output, int leaderEpoch, long baseOffset, int offsetCount) {
+        int index = output.writerIndex();
+        output.writeZero(HEADER_SIZE);
+        setPosition(output, index, leaderEpoch, baseOffset);
+        output.setInt(index + LENGTH, HEADER_SIZE - LEADER_EPOCH).setByte(index + MAGIC_INDEX, MAGIC);
+        output.setInt(index + LAST_OFFSET_DELTA, offsetCount - 1).setLong(index + PRODUCER_ID, NO_PRODUCER_ID);
+        setAttributesAndMaxTimestamp(output, index, (short) 0, -1);
+    }
+
     /** Returns whether a whole batch with a correct checksum starts at {@code index} and ends by {@code endIndex}. */
     public static boolean isValid(ByteBuf buffer, int index, int endIndex) {
         if (endIndex - index < HEADER_SIZE) {

@@ -113,7 +113,7 @@ public interface PartitionLog {
 
     /**
      * Rewrites corrupt data with consecutive batches from a peer, which start at the start offset of a reported range
-     * and are copied before the call returns. Any part that remains corrupt is reported again by the next read.
+     * or at most at the log's start offset, and are copied before the call returns. Any part that remains corrupt is reported again by the next read.
      */
     void repairRange(ByteBuf batches);
 }

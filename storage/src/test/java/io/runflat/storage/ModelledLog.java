@@ -163,7 +163,7 @@ final class ModelledLog {
     }
 
     private void appendBatch(PartitionLog log) {
-        int sizeBytes = random.nextInt(40) == 0 ? random.nextInt(2_000, 20_000) : random.nextInt(61, 900);
+        int sizeBytes = random.nextInt(40) == 0 ? random.nextInt(2_000, 40_000) : random.nextInt(61, 900);
         if (storage.getStore(partitionIndex).hasCapacity(sizeBytes)) {
             long producerId = random.nextLong(-1, PRODUCER_COUNT);
             TestBatch batch = new TestBatch(

@@ -8,6 +8,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
+import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,7 +55,7 @@ final class RecoveryTest {
     void zeroFilledLastFrameIsTruncated() throws IOException {
         List<TestBatch> batches = writeBatchesAndLosePower(3);
         Location location = findBatch(batches.getLast(), ".wal");
-        writeBytes(location.file(), location.position() / BLOCK_SIZE * BLOCK_SIZE, ByteBuffer.allocate(BLOCK_SIZE));
+        writeBytes(location.file(), Blocks.alignDown(location.position()), ByteBuffer.allocate(BLOCK_SIZE));
         storage.startDirectory();
 
         assertRecovered(batches.subList(0, 2), true);

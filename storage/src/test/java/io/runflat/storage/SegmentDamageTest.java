@@ -104,6 +104,24 @@ final class SegmentDamageTest {
     }
 
     @Test
+    void corruptionBelowTheStartOffsetNeedsOnlyTheVisibleBatches() throws IOException {
+        storage.fileSystem.deleteIfExists(index);
+        storage.fileSystem.corruptByte(segment, SEGMENT_HEADER_SIZE + BATCH_SIZE + 100);
+        PartitionLog log = restartWithListener();
+        log.advanceStartOffset(50, () -> {});
+        assertThat(storage.readOnce(log, 50, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+
+        List<TestBatch> visible = batches.subList(50, batches.size());
+        log.repairRange(TestBatch.encodeBatches(visible));
+        storage.scheduler.runForMs(100);
+        storage.restartAfterPowerLoss();
+
+        storage.assertLogEndsWith(storage.findLog(0), visible);
+        assertThat(storage.findLog(0).createSnapshot().start().offset()).isEqualTo(50);
+        assertThat(storage.readOnce(storage.findLog(0), 49, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+    }
+
+    @Test
     void repairIgnoresBatchesOfAnotherEpoch() throws IOException {
         storage.fileSystem.corruptByte(segment, SEGMENT_HEADER_SIZE + 100);
         PartitionLog log = restartWithListener();

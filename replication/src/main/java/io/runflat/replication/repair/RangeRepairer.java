@@ -65,8 +65,15 @@ public final class RangeRepairer {
     /** Returns the length of the prefix that matches this log: batches at the same epoch and offset are identical. */
     private int measureMatchingBatches(ByteBuf batches, RepairRequest request) {
         int index = batches.readerIndex();
-        long offset = request.startOffset();
-        while (offset < request.endOffset()
+        if (!RecordBatches.isValid(batches, index, batches.writerIndex())) {
+            return 0;
+        }
+        long offset = RecordBatches.getBaseOffset(batches, index);
+        if (offset > Math.max(request.startOffset(), replica.getLog().getStartOffset())) {
+            return 0;
+        }
+        long endOffset = Math.max(request.endOffset(), offset + 1);
+        while (offset < endOffset
                 && RecordBatches.isValid(batches, index, batches.writerIndex())
                 && RecordBatches.getBaseOffset(batches, index) == offset
                 && RecordBatches.getLeaderEpoch(batches, index)
@@ -96,6 +103,12 @@ public final class RangeRepairer {
 
         @Override
         public void onMessage(ByteBuf batches) {
+            long peerStartOffset = batches.readLong();
+            if (peerStartOffset > request.startOffset()) {
+                // Retention or an explicit deletion has already given up the data below that offset.
+                CodeProbes.recordHit("replication.repair_below_peer_start");
+                replica.getLog().advanceStartOffset(Math.min(peerStartOffset, replica.getLog().getCommittedOffset()), () -> {});
+            }
             int length = measureMatchingBatches(batches, request);
             if (length == 0) {
                 fail();

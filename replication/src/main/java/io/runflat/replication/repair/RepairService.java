@@ -11,7 +11,10 @@ import io.runflat.transport.ConnectionListener;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the repair requests of one connection, whatever the role of the local replica. */
+/**
+ * Answers the repair requests of one connection, whatever the role of the local replica. A response is the log's start
+ * offset, followed by batches from the requested offset or from that start offset.
+ */
 public final class RepairService implements ConnectionListener {
     private static final int MAX_RESPONSE_BYTES = 4 * 1024 * 1024;
     private static final long READ_POLL_INTERVAL_MS = 10;
@@ -35,12 +38,12 @@ public final class RepairService implements ConnectionListener {
 
     private void serveRequest(RepairRequest request, long remainingMs) {
         PartitionLog log = logLookup.apply(request.partitionId());
-        ByteBuf response = connection.allocateMessage(0);
+        ByteBuf response = connection.allocateMessage(Long.BYTES).writeLong(log == null ? 0 : log.getStartOffset());
         ReadStatus status = ReadStatus.FAILED;
         if (log != null) {
             // The range starts at a batch boundary, which may be below a start offset that is inside that batch.
             long offset = Math.max(request.startOffset(), log.getStartOffset());
-            if (offset < Math.min(request.endOffset(), log.getEndOffset())) {
+            if (offset < log.getEndOffset()) {
                 status = log.read(offset, log.getEndOffset(), MAX_RESPONSE_BYTES, true, response::writeBytes);
             }
         }

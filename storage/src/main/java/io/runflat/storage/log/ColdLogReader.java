@@ -13,6 +13,7 @@ import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.segment.ReadResult;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
+import io.runflat.storage.wal.WalSubmitter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -102,7 +103,7 @@ final class ColdLogReader {
     }
 
     /** A repair that arrives during another is dropped, which bounds the memory; its range is reported again. */
-    void repairRange(ByteBuf batches) {
+    void repairRange(ByteBuf batches, WalSubmitter submitter) {
         long offset = RecordBatches.getBaseOffset(batches, batches.readerIndex());
         Segment segment = log.state.segments.findSegment(offset);
         if (segment == null || repairRunning) {
@@ -112,10 +113,12 @@ final class ColdLogReader {
         ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batches));
         EpochHistory epochs = log.state.epochs.createCopy();
         DirectoryServices services = cache.getServices();
-        services.context().background().submitPacedTask(() -> {
-            services.segmentWriter().repairSegment(segment, epochs, copy);
+        long firstBatchOffset = log.state.getFirstBatchOffset();
+        // The repair may replace data below firstBatchOffset, so that offset must survive a crash first.
+        submitter.submitBarrier(() -> services.context().background().submitPacedTask(() -> {
+            services.segmentWriter().repairSegment(segment, epochs, copy, firstBatchOffset);
             cache.getLoop().execute(() -> completeRepair(segment));
-        });
+        }));
     }
 
     void clearWindows() {

@@ -96,7 +96,7 @@ public final class LogReplayer {
             case MARKER -> log.appendMarker(payload.readInt());
             case TRUNCATE -> log.truncateTo(LogState.decodePosition(payload));
             case START_OFFSET -> {
-                log.advanceStartOffset(payload.readLong());
+                log.advanceStartOffset(payload.readLong(), payload.readLong());
                 log.removeSegmentsBelowStart();
             }
             case RESET -> log.resetTo(LogState.decodePosition(payload), payload, nowMs);

@@ -99,13 +99,15 @@ public final class LogState {
         }
     }
 
-    void advanceStartOffset(long offset) {
+    /** {@code knownBoundary} is a batch boundary at or below the resulting start offset. */
+    void advanceStartOffset(long offset, long knownBoundary) {
         checkState(
                 offset <= tail.getCommittedOffset(),
                 "Start beyond the committed offset",
                 offset,
                 tail.getCommittedOffset());
         startOffset = Math.max(startOffset, offset);
+        firstBatchOffset = Math.max(firstBatchOffset, knownBoundary);
         Chunk chunk = tail.findChunk(startOffset);
         Segment segment = segments.findSegment(startOffset);
         if (chunk != null) {

@@ -218,9 +218,15 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void repairRange(ByteBuf batches) {
-        if (!closed && RecordBatches.isValid(batches, batches.readerIndex(), batches.writerIndex())) {
-            coldReader.repairRange(batches);
+        if (closed || !RecordBatches.isValid(batches, batches.readerIndex(), batches.writerIndex())) {
+            return;
         }
+        long baseOffset = RecordBatches.getBaseOffset(batches, batches.readerIndex());
+        if (baseOffset > state.getFirstBatchOffset() && baseOffset <= getStartOffset()) {
+            // Nothing below this boundary is read again, so it needs no repair.
+            changeStart(getStartOffset(), baseOffset);
+        }
+        coldReader.repairRange(batches, store.submitter);
     }
 
     LogConfig getConfig() {
@@ -280,10 +286,14 @@ final class WalBackedLog implements PartitionLog {
 
     private void raiseStartOffset(long offset) {
         if (!closed && offset > getStartOffset()) {
-            state.advanceStartOffset(offset);
-            journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(offset));
+            changeStart(offset, state.getFirstBatchOffset());
             deleteSegmentsBelowStart();
         }
+    }
+
+    private void changeStart(long startOffset, long knownBoundary) {
+        state.advanceStartOffset(startOffset, knownBoundary);
+        journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));
     }
 
     private void startNextGeneration() {

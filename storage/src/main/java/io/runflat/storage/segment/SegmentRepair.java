@@ -1,0 +1,133 @@
+package io.runflat.storage.segment;
+
+import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
+import io.runflat.common.file.FileHandle;
+import io.runflat.storage.EpochHistory;
+import io.runflat.storage.file.BlockWriter;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.DirectoryContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * One in-place repair with batches from a peer. A corrupt range runs from the end of the last valid batch to the next index
+ * entry. Its batches are rewritten without the padding that was between them, so they always fit.
+ */
+final class SegmentRepair {
+    private final DirectoryContext context;
+    private final SegmentWriter writer;
+    private final ReadBuffer readBuffer;
+    private final Segment segment;
+    private final EpochHistory epochs;
+
+    SegmentRepair(
+            DirectoryContext context, SegmentWriter writer, ReadBuffer readBuffer, Segment segment, EpochHistory epochs) {
+        this.context = context;
+        this.writer = writer;
+        this.readBuffer = readBuffer;
+        this.segment = segment;
+        this.epochs = epochs;
+    }
+
+    /** Consumes {@code batches}, and returns whether it wrote anything. */
+    boolean repairRanges(ByteBuf batches, long firstBatchOffset) throws IOException {
+        boolean written = false;
+        int readBytes = context.config().segments().ioBytes();
+        while (startsWithBatch(batches)) {
+            try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, readBuffer, readBytes)) {
+                if (!skipIntactBatches(scanner, batches)) {
+                    break;
+                }
+                IndexEntry end = scanner.findEndOfCorruption();
+                long offset = scanner.getNextOffset();
+                ByteBuf replacement = Unpooled.buffer();
+                long gap = getNextBaseOffset(batches) - offset;
+                if (gap > 0 && gap <= Integer.MAX_VALUE && offset + gap <= firstBatchOffset) {
+                    writeFiller(replacement, offset, (int) gap);
+                    offset += gap;
+                }
+                offset = takeBatches(batches, offset, end.offset(), replacement);
+                long endPosition = scanner.getNextPosition() + replacement.readableBytes();
+                if (!replacement.isReadable() || endPosition > end.position()) {
+                    break;
+                }
+                rewriteRange(scanner.getNextPosition(), offset == end.offset() ? end.position() : endPosition, replacement);
+                written = true;
+                if (offset != end.offset()) {
+                    break;
+                }
+            }
+        }
+        return written;
+    }
+
+    /** Returns whether the scanner stopped at corruption at or before the next of {@code batches}. */
+    private static boolean skipIntactBatches(SegmentScanner scanner, ByteBuf batches) throws IOException {
+        long firstOffset = getNextBaseOffset(batches);
+        scanner.seekToLastEntry(entry -> entry.offset() <= firstOffset);
+        while (startsWithBatch(batches)) {
+            if (getNextBaseOffset(batches) < scanner.getNextOffset()) {
+                batches.skipBytes(RecordBatches.getSize(batches, batches.readerIndex()));
+            } else if (!scanner.nextBatch(true)) {
+                return !scanner.isAtEnd();
+            }
+        }
+        return false;
+    }
+
+    /** Peers no longer have the data below the start of the log. A batch without records lets scans pass over it. */
+    private void writeFiller(ByteBuf output, long baseOffset, int offsetCount) {
+        CodeProbes.recordHit("storage.repair_filler");
+        RecordBatches.writeEmptyBatch(output, epochs.findEpochOfOffset(baseOffset), baseOffset, offsetCount);
+    }
+
+    /** Moves the batches that continue from {@code startOffset} to {@code output}, and returns their end offset. */
+    private long takeBatches(ByteBuf batches, long startOffset, long endOffset, ByteBuf output) {
+        long offset = startOffset;
+        while (offset < endOffset
+                && SegmentScanner.isExpectedBatch(batches, batches.readerIndex(), batches.writerIndex(), offset, epochs)) {
+            offset = RecordBatches.getEndOffset(batches, batches.readerIndex());
+            output.writeBytes(batches, RecordBatches.getSize(batches, batches.readerIndex()));
+        }
+        return offset;
+    }
+
+    /** Writes {@code replacement} and then padding, and preserves the rest of the first and the last block. */
+    private void rewriteRange(long position, long endPosition, ByteBuf replacement) throws IOException {
+        CodeProbes.recordHit("storage.segment_repair");
+        try (FileHandle file = writer.openDataFile(segment)) {
+            ByteBuffer prefix = position == Segment.HEADER_SIZE
+                    ? segment.createDataHeader()
+                    : readEnclosingBlock(file, position).limit((int) (position % BLOCK_SIZE));
+            ByteBuffer suffix = readEnclosingBlock(file, endPosition).position((int) (endPosition % BLOCK_SIZE));
+            BlockWriter output = writer.createWriter(file, Blocks.alignDown(position));
+            output.putBytes(prefix);
+            output.putBytes(replacement.nioBuffer());
+            output.padTo(endPosition, Segment.PADDING);
+            if (suffix.position() > 0 && endPosition < segment.endPosition()) {
+                output.putBytes(suffix);
+            }
+            output.finishWriting(Segment.PADDING);
+        }
+    }
+
+    /** Bytes beyond the end of the file are zero. */
+    private ByteBuffer readEnclosingBlock(FileHandle file, long position) throws IOException {
+        ByteBuffer block = readBuffer.prepareBuffer(BLOCK_SIZE);
+        file.read(block, Blocks.alignDown(position));
+        return ByteBuffer.allocate(BLOCK_SIZE).put(block.flip()).clear();
+    }
+
+    private static boolean startsWithBatch(ByteBuf batches) {
+        return RecordBatches.isValid(batches, batches.readerIndex(), batches.writerIndex());
+    }
+
+    private static long getNextBaseOffset(ByteBuf batches) {
+        return RecordBatches.getBaseOffset(batches, batches.readerIndex());
+    }
+}
