@@ -33,6 +33,7 @@ final class LocalDiskTest {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final List<ExecutorLoop> loops =
             Stream.generate(() -> new ExecutorLoop(failure)).limit(5).toList();
+    private final SplittableRandom idSource = new SplittableRandom(2);
     private final EventLoop shardLoop = loops.getFirst();
 
     @TempDir
@@ -103,7 +104,7 @@ final class LocalDiskTest {
                 new LocalFileSystem(),
                 List.of(shardLoop),
                 ioLoops,
-                new SplittableRandom(2),
+                idSource.split(),
                 ByteBufAllocator.DEFAULT));
         joinFuture(directory.start(SimulatedStorage.FORMATION_ID));
         return directory;

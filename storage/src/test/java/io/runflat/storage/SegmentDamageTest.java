@@ -118,7 +118,8 @@ final class SegmentDamageTest {
 
         storage.assertLogEndsWith(storage.findLog(0), visible);
         assertThat(storage.findLog(0).createSnapshot().start().offset()).isEqualTo(50);
-        assertThat(storage.readOnce(storage.findLog(0), 49, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+        assertThat(storage.readOnce(storage.findLog(0), 49, 1_000, Unpooled.buffer()))
+                .isEqualTo(ReadStatus.FAILED);
     }
 
     @Test

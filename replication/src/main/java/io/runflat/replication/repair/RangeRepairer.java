@@ -107,7 +107,9 @@ public final class RangeRepairer {
             if (peerStartOffset > request.startOffset()) {
                 // Retention or an explicit deletion has already given up the data below that offset.
                 CodeProbes.recordHit("replication.repair_below_peer_start");
-                replica.getLog().advanceStartOffset(Math.min(peerStartOffset, replica.getLog().getCommittedOffset()), () -> {});
+                replica.getLog()
+                        .advanceStartOffset(
+                                Math.min(peerStartOffset, replica.getLog().getCommittedOffset()), () -> {});
             }
             int length = measureMatchingBatches(batches, request);
             if (length == 0) {

@@ -1,5 +1,7 @@
 package io.runflat.storage.log;
 
+import static io.runflat.common.Checks.checkState;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.LogConfig;
@@ -54,9 +56,13 @@ final class SegmentList {
 
     /** Adds {@code segment}, or replaces its earlier description. */
     void putLast(Segment segment) {
-        if (!segments.isEmpty() && segments.getLast().id() == segment.id()) {
+        if (!segments.isEmpty() && segments.getLast().baseOffset() == segment.baseOffset()) {
             batchBytes -= segments.removeLast().batchBytes();
         }
+        long endOffset =
+                segments.isEmpty() ? segment.baseOffset() : segments.getLast().endOffset();
+        checkState(
+                segment.baseOffset() == endOffset, "Segment does not follow the last", segment.baseOffset(), endOffset);
         segments.add(segment);
         batchBytes += segment.batchBytes();
         lastIsAppendable = true;

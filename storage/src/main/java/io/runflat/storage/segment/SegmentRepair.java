@@ -26,7 +26,11 @@ final class SegmentRepair {
     private final EpochHistory epochs;
 
     SegmentRepair(
-            DirectoryContext context, SegmentWriter writer, ReadBuffer readBuffer, Segment segment, EpochHistory epochs) {
+            DirectoryContext context,
+            SegmentWriter writer,
+            ReadBuffer readBuffer,
+            Segment segment,
+            EpochHistory epochs) {
         this.context = context;
         this.writer = writer;
         this.readBuffer = readBuffer;
@@ -56,7 +60,8 @@ final class SegmentRepair {
                 if (!replacement.isReadable() || endPosition > end.position()) {
                     break;
                 }
-                rewriteRange(scanner.getNextPosition(), offset == end.offset() ? end.position() : endPosition, replacement);
+                rewriteRange(
+                        scanner.getNextPosition(), offset == end.offset() ? end.position() : endPosition, replacement);
                 written = true;
                 if (offset != end.offset()) {
                     break;
@@ -90,7 +95,8 @@ final class SegmentRepair {
     private long takeBatches(ByteBuf batches, long startOffset, long endOffset, ByteBuf output) {
         long offset = startOffset;
         while (offset < endOffset
-                && SegmentScanner.isExpectedBatch(batches, batches.readerIndex(), batches.writerIndex(), offset, epochs)) {
+                && SegmentScanner.isExpectedBatch(
+                        batches, batches.readerIndex(), batches.writerIndex(), offset, epochs)) {
             offset = RecordBatches.getEndOffset(batches, batches.readerIndex());
             output.writeBytes(batches, RecordBatches.getSize(batches, batches.readerIndex()));
         }

@@ -100,7 +100,8 @@ public final class SegmentWriter {
     /** Rewrites the corrupt ranges that {@code batches} cover. Data below {@code firstBatchOffset} is never read. */
     public void repairSegment(Segment segment, EpochHistory epochs, ByteBuf batches, long firstBatchOffset)
             throws IOException {
-        if (new SegmentRepair(context, this, readBuffer, segment, epochs).repairRanges(batches.slice(), firstBatchOffset)) {
+        if (new SegmentRepair(context, this, readBuffer, segment, epochs)
+                .repairRanges(batches.slice(), firstBatchOffset)) {
             files.syncFile(SegmentFiles.getDataPath(context, segment));
             files.syncDirectory();
         }
