@@ -1,0 +1,158 @@
+package io.runflat.simulator;
+
+import static io.runflat.simulator.check.Violations.checkPromise;
+
+import io.runflat.simulator.check.ConvergenceChecker;
+import io.runflat.simulator.check.DiskChecker;
+import io.runflat.simulator.check.HistoryChecker;
+import io.runflat.simulator.check.MetadataChecker;
+import io.runflat.simulator.check.ReplicaChecker;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.simulator.cluster.SimulatedDisk;
+import io.runflat.simulator.cluster.SimulationConfig;
+import io.runflat.simulator.fault.FaultInjector;
+import io.runflat.simulator.workload.AdminClient;
+import io.runflat.simulator.workload.ConsumerClient;
+import io.runflat.simulator.workload.OffsetClient;
+import io.runflat.simulator.workload.ProducerClient;
+import io.runflat.simulator.workload.SimulatedClient;
+import io.runflat.testkit.SimulationScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run: start-up, load under faults, recovery after the faults, and a graceful shutdown. */
+public final class ClusterSimulator {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterSimulator.class);
+    private static final long PROGRESS_TIMEOUT_MS = 60_000;
+    private static final long POLL_INTERVAL_MS = 20;
+    private static final long NO_RESTART_MS = Integer.MAX_VALUE;
+
+    /**
+     * @param fingerprint equal for two runs of the same seed and code
+     * @param failure the violated check or the exception of a node, or null if the run passed
+     */
+    public record Result(
+            long seed,
+            long simulatedMs,
+            long eventCount,
+            long acknowledgmentCount,
+            long fingerprint,
+            @Nullable Throwable failure) {}
+
+    private final SimulationScheduler scheduler;
+    private final SimulatedCluster cluster;
+    private final HistoryChecker history = new HistoryChecker();
+    private final ConvergenceChecker convergence;
+    private final FaultInjector faults;
+    private final List<SimulatedClient> clients = new ArrayList<>();
+
+    private ClusterSimulator(SimulationScheduler scheduler) {
+        this.scheduler = scheduler;
+        SimulationConfig config = SimulationConfig.drawConfig(scheduler.createRandom());
+        LOG.info("{}", config);
+        this.cluster = new SimulatedCluster(scheduler, config);
+        this.convergence = new ConvergenceChecker(cluster, history);
+        List<String> topicNames = IntStream.range(0, config.topicCount())
+                .mapToObj(index -> "topic" + index)
+                .toList();
+        AdminClient admin = new AdminClient(cluster, history, topicNames);
+        this.faults = new FaultInjector(cluster, admin, convergence);
+        clients.add(admin);
+        topicNames.forEach(this::addTopicClients);
+        if (config.groupsEnabled()) {
+            clients.add(new OffsetClient(cluster, "group0"));
+            clients.add(new OffsetClient(cluster, "group1"));
+        }
+        attachCheckers();
+    }
+
+    /** Runs on the calling thread. Passes each log line to {@code traceSink}, unless that is null. */
+    public static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
+        SimulationScheduler scheduler = new SimulationScheduler(seed);
+        try (SimulationTrace _ = SimulationTrace.open(scheduler, traceSink)) {
+            ClusterSimulator simulator = new ClusterSimulator(scheduler);
+            Throwable failure = null;
+            try {
+                simulator.runPhases();
+            } catch (RuntimeException | AssertionError exception) {
+                failure = exception;
+            }
+            return new Result(
+                    seed,
+                    scheduler.getNowMs(),
+                    scheduler.getEventCount(),
+                    simulator.history.getAcknowledgmentCount(),
+                    scheduler.getFingerprint(),
+                    failure);
+        }
+    }
+
+    private void addTopicClients(String topicName) {
+        for (int index = 0; index < cluster.getConfig().partitionsPerTopic(); index++) {
+            clients.add(new ProducerClient(cluster, history, topicName, index, true));
+            clients.add(new ProducerClient(cluster, history, topicName, index, false));
+            clients.add(new ConsumerClient(cluster, history, topicName, index, true));
+            clients.add(new ConsumerClient(cluster, history, topicName, index, false));
+        }
+    }
+
+    private void attachCheckers() {
+        ReplicaChecker replicaChecker = new ReplicaChecker(cluster, history);
+        cluster.addImageListener(new MetadataChecker(replicaChecker)::checkImage);
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            broker.setReplicaListener(partition -> replicaChecker.observeReplica(broker, partition));
+            for (SimulatedDisk disk : broker.getDisks()) {
+                broker.addNodeListener(new DiskChecker(disk));
+                disk.getFileSystem()
+                        .setDurabilityListener(block -> history.recordDurableBlock(broker.getNodeId(), block));
+            }
+        }
+    }
+
+    private void runPhases() {
+        cluster.startStoppedMachines();
+        clients.forEach(SimulatedClient::scheduleNextStep);
+        waitForProgress("start-up", convergence::findMetadataProblems);
+        faults.startFaults();
+        scheduler.runForMs(cluster.getConfig().faultPhaseMs());
+
+        faults.endFaults();
+        clients.forEach(SimulatedClient::beginFinishing);
+        waitForProgress("recovery", this::findRecoveryProblems);
+
+        cluster.getBrokers().forEach(broker -> broker.shutDownGracefully(NO_RESTART_MS));
+        waitForProgress(
+                "shutdown",
+                () -> cluster.getBrokers().stream()
+                        .filter(SimulatedBroker::isRunning)
+                        .map(broker -> broker + " is still running")
+                        .toList());
+    }
+
+    private List<String> findRecoveryProblems() {
+        List<String> problems = convergence.findMetadataProblems();
+        clients.stream().filter(client -> !client.isFinished()).forEach(client -> problems.add(client + " is blocked"));
+        return problems.isEmpty() ? convergence.findUnreadReplicas() : problems;
+    }
+
+    private void waitForProgress(String phase, Supplier<List<String>> problemSource) {
+        LOG.info("Waiting for {}", phase);
+        long deadlineMs = scheduler.getNowMs() + PROGRESS_TIMEOUT_MS;
+        for (List<String> problems = problemSource.get(); !problems.isEmpty(); problems = problemSource.get()) {
+            checkPromise(
+                    scheduler.getNowMs() < deadlineMs,
+                    "Progress: %s did not complete within %d ms: %s",
+                    phase,
+                    PROGRESS_TIMEOUT_MS,
+                    problems);
+            scheduler.runForMs(POLL_INTERVAL_MS);
+        }
+    }
+}

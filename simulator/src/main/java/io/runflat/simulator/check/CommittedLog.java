@@ -1,0 +1,82 @@
+package io.runflat.simulator.check;
+
+import static io.runflat.simulator.check.Violations.checkPromise;
+
+import io.runflat.common.PartitionId;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Everything that any client or replica has seen committed in one partition. Nothing in it may ever change. */
+public final class CommittedLog {
+    private record Batch(long endOffset, int leaderEpoch, int contentHash) {}
+
+    private final PartitionId partitionId;
+    private final NavigableMap<Long, Batch> batchesByOffset = new TreeMap<>();
+    private final NavigableMap<Long, ProducedBatch> producedBatchesByOffset = new TreeMap<>();
+    private final NavigableMap<Integer, Long> endOffsetsByEpoch = new TreeMap<>();
+    private long endOffset;
+    private long permittedStartOffset;
+
+    CommittedLog(PartitionId partitionId) {
+        this.partitionId = partitionId;
+    }
+
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Called before a request or a retention setting may delete the records below {@code offset}. */
+    public void permitStartOffset(long offset) {
+        permittedStartOffset = Math.max(permittedStartOffset, offset);
+    }
+
+    long getPermittedStartOffset() {
+        return permittedStartOffset;
+    }
+
+    long getEndOffsetBeforeEpoch(int leaderEpoch) {
+        Map.Entry<Integer, Long> entry = endOffsetsByEpoch.lowerEntry(leaderEpoch);
+        return entry == null ? 0 : entry.getValue();
+    }
+
+    int getLastEpoch() {
+        return endOffsetsByEpoch.isEmpty() ? -1 : endOffsetsByEpoch.lastKey();
+    }
+
+    void raiseEndOffset(long offset) {
+        endOffset = Math.max(endOffset, offset);
+    }
+
+    void recordRead(long baseOffset, long batchEndOffset, int leaderEpoch, int contentHash) {
+        Batch batch = new Batch(batchEndOffset, leaderEpoch, contentHash);
+        Map.Entry<Long, Batch> previous = batchesByOffset.lowerEntry(batchEndOffset);
+        if (previous != null && previous.getValue().endOffset() > baseOffset) {
+            checkPromise(
+                    previous.getKey() == baseOffset && previous.getValue().equals(batch),
+                    "P2: %s was read from %s at offset %d, but earlier %s",
+                    batch,
+                    partitionId,
+                    baseOffset,
+                    previous);
+        } else {
+            batchesByOffset.put(baseOffset, batch);
+            endOffsetsByEpoch.merge(leaderEpoch, batchEndOffset, Math::max);
+        }
+    }
+
+    void recordFirstCommit(ProducedBatch batch, long baseOffset) {
+        Map.Entry<Long, ProducedBatch> previous = producedBatchesByOffset.lowerEntry(baseOffset + batch.recordCount);
+        if (previous != null) {
+            checkPromise(
+                    previous.getKey() + previous.getValue().recordCount <= baseOffset,
+                    "P1: %s is committed at offset %d, where it replaces %s at offset %d",
+                    batch,
+                    baseOffset,
+                    previous.getValue(),
+                    previous.getKey());
+        }
+        producedBatchesByOffset.put(baseOffset, batch);
+        raiseEndOffset(baseOffset + batch.recordCount);
+    }
+}

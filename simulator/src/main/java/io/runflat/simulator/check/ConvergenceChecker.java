@@ -1,0 +1,102 @@
+package io.runflat.simulator.check;
+
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shards;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Lists what still separates the cluster from full health. An empty list means that nothing does. */
+public final class ConvergenceChecker {
+    private static final int READ_SIZE = 1 << 20;
+
+    private record ReplicaId(int brokerId, PartitionId partitionId) {}
+
+    private final SimulatedCluster cluster;
+    private final HistoryChecker history;
+    private final Map<ReplicaId, Long> readOffsets = new HashMap<>();
+
+    public ConvergenceChecker(SimulatedCluster cluster, HistoryChecker history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    /** Every running broker must be registered, and every replica must be in the ISR. */
+    public List<String> findMetadataProblems() {
+        ClusterImage image = cluster.getCommittedImage();
+        List<String> problems = new ArrayList<>();
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            if (!ReplicaChecker.isRegistered(broker, image)
+                    || Objects.requireNonNull(image.brokers().get(broker.getNodeId()))
+                            .fenced()) {
+                problems.add(broker + " is not serving: " + image.brokers().get(broker.getNodeId()));
+            }
+        }
+        for (PartitionId partitionId : listPartitions(image)) {
+            PartitionInfo info = Objects.requireNonNull(image.findPartition(partitionId));
+            if (info.leader() == PartitionInfo.NO_BROKER
+                    || info.isr().size() < info.replicas().size()
+                    || !info.targetReplicas().isEmpty()
+                    || info.handoverTarget() != PartitionInfo.NO_BROKER) {
+                problems.add(partitionId + " is not fully replicated: " + info);
+            }
+        }
+        return problems;
+    }
+
+    /** Each call continues to read and check every replica; all must reach the committed end of their partition. */
+    public List<String> findUnreadReplicas() {
+        ClusterImage image = cluster.getCommittedImage();
+        List<String> problems = new ArrayList<>();
+        for (PartitionId partitionId : listPartitions(image)) {
+            long endOffset = history.getLog(partitionId).getEndOffset();
+            for (int brokerId :
+                    Objects.requireNonNull(image.findPartition(partitionId)).replicas()) {
+                ReplicaId replicaId = new ReplicaId(brokerId, partitionId);
+                long readOffset = readOffsets.getOrDefault(replicaId, -1L);
+                if (readOffset < endOffset) {
+                    problems.add(replicaId + " is readable up to offset " + readOffset + " of " + endOffset);
+                    continueReading(replicaId);
+                }
+            }
+        }
+        return problems;
+    }
+
+    private void continueReading(ReplicaId replicaId) {
+        SimulatedBroker broker = cluster.getBroker(replicaId.brokerId());
+        Shards shards = broker.findShards();
+        if (shards == null) {
+            return;
+        }
+        shards.getShard(replicaId.partitionId()).getLoop().execute(() -> {
+            Partition partition = broker.findPartition(replicaId.partitionId());
+            if (partition != null && !partition.isClosed()) {
+                long offset = Math.max(readOffsets.getOrDefault(replicaId, 0L), partition.getLogStartOffset());
+                for (long previous = -1; offset > previous; ) {
+                    previous = offset;
+                    offset = history.readAndCheck(broker, partition, offset, READ_SIZE);
+                }
+                readOffsets.put(replicaId, offset);
+            }
+        });
+    }
+
+    private static List<PartitionId> listPartitions(ClusterImage image) {
+        List<PartitionId> partitionIds = new ArrayList<>();
+        for (TopicInfo topic : image.topics().values()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                partitionIds.add(new PartitionId(topic.id(), index));
+            }
+        }
+        return partitionIds;
+    }
+}

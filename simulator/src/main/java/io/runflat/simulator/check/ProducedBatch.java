@@ -1,0 +1,38 @@
+package io.runflat.simulator.check;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.BitSet;
+
+/** A batch that a producer created, and what has been observed of it. IDs ascend in the order of creation. */
+public final class ProducedBatch {
+    static final long NOT_COMMITTED = -1;
+
+    final int id;
+    final BatchStream stream;
+    final int recordCount;
+    final byte[] bytes;
+    final BitSet durableBrokerIds = new BitSet();
+    long committedOffset = NOT_COMMITTED;
+    boolean refused;
+
+    ProducedBatch(int id, BatchStream stream, int recordCount, byte[] bytes) {
+        this.id = id;
+        this.stream = stream;
+        this.recordCount = recordCount;
+        this.bytes = bytes;
+    }
+
+    public BatchStream getStream() {
+        return stream;
+    }
+
+    public ByteBuf copyBytes() {
+        return Unpooled.wrappedBuffer(bytes.clone());
+    }
+
+    @Override
+    public String toString() {
+        return "batch " + id + " for " + stream.getPartitionId();
+    }
+}

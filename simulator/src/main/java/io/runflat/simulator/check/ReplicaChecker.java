@@ -1,0 +1,117 @@
+package io.runflat.simulator.check;
+
+import static io.runflat.simulator.check.Violations.checkPromise;
+
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shards;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+
+/** Checks every replica whenever it changes, and reads what it commits, so that all replicas are compared. */
+public final class ReplicaChecker {
+    private static final int READ_SIZE = 1 << 20;
+
+    private final SimulatedCluster cluster;
+    private final HistoryChecker history;
+
+    public ReplicaChecker(SimulatedCluster cluster, HistoryChecker history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    /** Called on the replica's event loop when it opens. */
+    public void observeReplica(SimulatedBroker broker, Partition partition) {
+        partition.addListener(new Observer(broker, partition));
+    }
+
+    /** Checks the premise of a regular election: each ISR member that has not restarted holds all committed data. */
+    public void checkInSyncReplicas(PartitionId partitionId) {
+        ClusterImage image = cluster.getCommittedImage();
+        PartitionInfo info = image.findPartition(partitionId);
+        if (info == null) {
+            return;
+        }
+        long committedOffset = history.getLog(partitionId).getEndOffset();
+        for (int brokerId : info.isr()) {
+            SimulatedBroker broker = cluster.getBroker(brokerId);
+            Partition replica = broker.findPartition(partitionId);
+            if (replica != null && !replica.isClosed() && isRegistered(broker, image)) {
+                checkPromise(
+                        replica.getLogEndOffset() >= committedOffset,
+                        "P1: %s is in the ISR of %s with log end offset %d, below the committed offset %d: %s",
+                        broker,
+                        partitionId,
+                        replica.getLogEndOffset(),
+                        committedOffset,
+                        info);
+            }
+        }
+    }
+
+    /** Returns whether the running process of {@code broker} is the incarnation that {@code image} names. */
+    static boolean isRegistered(SimulatedBroker broker, ClusterImage image) {
+        Shards shards = broker.findShards();
+        BrokerInfo local = shards == null ? null : shards.getImage().brokers().get(broker.getNodeId());
+        BrokerInfo committed = image.brokers().get(broker.getNodeId());
+        return local != null && committed != null && local.epoch() == committed.epoch();
+    }
+
+    private final class Observer implements Runnable {
+        private final SimulatedBroker broker;
+        private final Partition partition;
+        private final CommittedLog log;
+        private long readOffset;
+
+        Observer(SimulatedBroker broker, Partition partition) {
+            this.broker = broker;
+            this.partition = partition;
+            this.log = history.getLog(partition.getId());
+            // Old data is left to the consumers: reading it here would repair corruption earlier than production does.
+            this.readOffset = partition.getHighWatermark();
+        }
+
+        @Override
+        public void run() {
+            if (partition.isClosed()) {
+                return;
+            }
+            checkOffsets();
+            log.raiseEndOffset(partition.getHighWatermark());
+            checkInSyncReplicas(partition.getId());
+            readOffset = Math.max(readOffset, partition.getLogStartOffset());
+            for (long previous = -1; readOffset > previous && readOffset < partition.getHighWatermark(); ) {
+                previous = readOffset;
+                readOffset = history.readAndCheck(broker, partition, readOffset, READ_SIZE);
+            }
+        }
+
+        private void checkOffsets() {
+            if (partition.isMarkerCommitted()) {
+                int leaderEpoch = partition.getInfo().leaderEpoch();
+                long committedOffset = log.getEndOffsetBeforeEpoch(leaderEpoch);
+                checkPromise(
+                        partition.getHighWatermark() >= committedOffset,
+                        "P1: %s leads %s in epoch %d with high watermark %d, but earlier epochs committed up to %d",
+                        broker,
+                        partition.getId(),
+                        leaderEpoch,
+                        partition.getHighWatermark(),
+                        committedOffset);
+            }
+            checkPromise(
+                    partition.getLogStartOffset() <= log.getPermittedStartOffset()
+                            || partition.getTopic().config().retentionBytes() >= 0
+                            || partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME),
+                    "P1: %s has log start offset %d in %s, but only offsets below %d were to be deleted",
+                    broker,
+                    partition.getLogStartOffset(),
+                    partition.getId(),
+                    log.getPermittedStartOffset());
+        }
+    }
+}

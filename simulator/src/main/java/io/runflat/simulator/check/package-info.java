@@ -1,0 +1,5 @@
+/** The checks of the promises in docs/guarantees.md. A violation is an {@link java.lang.AssertionError}. */
+@NullMarked
+package io.runflat.simulator.check;
+
+import org.jspecify.annotations.NullMarked;

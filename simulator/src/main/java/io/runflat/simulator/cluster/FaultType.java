@@ -1,0 +1,35 @@
+package io.runflat.simulator.cluster;
+
+/** What a run may do to the cluster. Each seed enables a random subset. */
+public enum FaultType {
+    BROKER_CRASH,
+    /** A crash or power loss in the middle of a file operation. */
+    CRASH_DURING_IO,
+    GRACEFUL_RESTART,
+    PAUSE,
+    /** One event loop of a node stops while the others run. */
+    LOOP_STALL,
+    /** Of any subset of the brokers and controllers. */
+    POWER_LOSS,
+    CLOCK_JUMP,
+    CONTROLLER_CRASH,
+    CONTROLLER_FAILOVER,
+    NETWORK_PARTITION,
+    NETWORK_DELAY,
+    CONNECTION_RESET,
+    /** Delays, duplicates and replays of the brokers' requests to the controller. */
+    CONTROL_REQUEST_DELAY,
+    DISK_STALL,
+    DISK_SLOWDOWN,
+    IO_ERROR,
+    SYNC_FAILURE,
+    DISK_FULL,
+    BIT_ROT,
+    DISK_WIPE,
+    DISK_ROLLBACK,
+    TOPIC_RECREATION,
+    LOG_TRIM,
+    REASSIGNMENT,
+    MIN_ISR_CHANGE,
+    PREFERRED_ELECTION
+}

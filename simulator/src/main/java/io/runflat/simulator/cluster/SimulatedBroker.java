@@ -1,0 +1,256 @@
+package io.runflat.simulator.cluster;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.client.BrokerIdentity;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.groups.GroupCoordinators;
+import io.runflat.groups.model.GroupConfig;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
+import io.runflat.replication.Shards;
+import io.runflat.server.node.BrokerEnvironment;
+import io.runflat.server.node.BrokerNode;
+import io.runflat.server.node.BrokerNodeConfig;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.IoLoops;
+import io.runflat.testkit.SimulatedCrashError;
+import io.runflat.testkit.SimulatedProcess;
+import io.runflat.testkit.SimulatedProcess.Termination;
+import io.runflat.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A machine with disks that runs the production {@link BrokerNode}. Each start draws a new shard count. */
+public final class SimulatedBroker extends SimulatedMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedBroker.class);
+    private static final int MAX_DOWNTIME_MS = 2_000;
+
+    /** Two partitions, and a snapshot after every few commits. */
+    private static final GroupConfig GROUP_CONFIG = new GroupConfig(
+            2, 3, GroupConfig.DEFAULTS.offsetsRetentionMs(), 5_000, 1_000, 4_096, 250, 1, 60_000, 10, 2_048);
+
+    /** Observes each process that has opened its directories. */
+    public interface NodeListener {
+        /** Called before the node changes any log. */
+        void onNodeOpened(BrokerNode node);
+
+        void onNodeTerminated(BrokerNode node);
+    }
+
+    private final List<SimulatedDisk> disks;
+    private final List<NodeListener> nodeListeners = new ArrayList<>();
+    private UnaryOperator<ControllerChannel> channelDecorator = UnaryOperator.identity();
+    private Consumer<Partition> replicaListener = _ -> {};
+    private @Nullable BrokerNode node;
+    private long errorCountAtStart;
+    private boolean shuttingDown;
+
+    SimulatedBroker(SimulatedCluster cluster, int brokerId) {
+        super(cluster, "broker", brokerId);
+
+        this.disks = IntStream.range(0, cluster.getConfig().directoryCount())
+                .mapToObj(index -> new SimulatedDisk(toString(), index, scheduler.createRandom()))
+                .toList();
+    }
+
+    public void setChannelDecorator(UnaryOperator<ControllerChannel> decorator) {
+        channelDecorator = decorator;
+    }
+
+    /** {@code listener} receives each replica of each future process. */
+    public void setReplicaListener(Consumer<Partition> listener) {
+        replicaListener = listener;
+    }
+
+    public void addNodeListener(NodeListener listener) {
+        nodeListeners.add(listener);
+    }
+
+    public List<SimulatedDisk> getDisks() {
+        return disks;
+    }
+
+    /** Returns null unless the broker is running and has its first metadata, like the other find methods. */
+    public @Nullable Shards findShards() {
+        BrokerNode serving = findServingNode();
+        return serving == null ? null : serving.getShards();
+    }
+
+    public @Nullable GroupCoordinators findGroups() {
+        BrokerNode serving = findServingNode();
+        return serving == null ? null : serving.getGroupCoordinators();
+    }
+
+    public @Nullable Partition findPartition(PartitionId partitionId) {
+        Shards shards = findShards();
+        return shards == null ? null : shards.getShard(partitionId).findPartition(partitionId);
+    }
+
+    public @Nullable DataDirectory findDirectory(SimulatedDisk disk) {
+        BrokerNode serving = findServingNode();
+        return serving == null ? null : disk.findDirectory(serving);
+    }
+
+    /** Returns whether anything excuses a failed read of committed data. */
+    public boolean mayFailReads() {
+        return shuttingDown || hasSeenIoError() || disks.stream().anyMatch(SimulatedDisk::isDamaged);
+    }
+
+    /** Returns whether a disk has failed an operation of the latest process. */
+    public boolean hasSeenIoError() {
+        return countIoErrors() > errorCountAtStart;
+    }
+
+    /** Does what SIGTERM does. */
+    public void shutDownGracefully(long downtimeMs) {
+        BrokerNode stopping = node;
+        if (stopping == null || shuttingDown || getProcess().isPaused()) {
+            return;
+        }
+        LOG.info("Shutting down {}", this);
+        shuttingDown = true;
+        CompletableFuture<Void> stopped = stopping.handOverLeadership().thenCompose(_ -> stopping.close());
+        for (Shard shard : stopping.getShards().getShards()) {
+            // Queued completions may still hold buffers.
+            stopped = stopped.thenRunAsync(() -> {}, shard.getLoop());
+        }
+        handleCompletion(stopped, _ -> {
+            checkResourcesReleased();
+            terminateProcess(Termination.CRASH, downtimeMs);
+        });
+    }
+
+    @Nullable
+    BrokerNode findServingNode() {
+        return node == null || node.getShards().getImage().brokers().isEmpty() ? null : node;
+    }
+
+    @Override
+    void startNode(SimulatedProcess process, Transport transport) {
+        errorCountAtStart = countIoErrors();
+        shuttingDown = false;
+        process.setCrashHandler(this::completeCrashDuringIo);
+        List<EventLoop> shardLoops = IntStream.range(
+                        0, random.nextInt(cluster.getConfig().maxShardCount()) + 1)
+                .<EventLoop>mapToObj(index -> createLoop("shard-" + index))
+                .toList();
+        BrokerIdentity identity = new BrokerIdentity(
+                getNodeId(),
+                SimulatedCluster.CLUSTER_ID,
+                null,
+                Map.of("CLIENT", getEndpoint()),
+                getEndpoint(),
+                shardLoops.size());
+        BrokerEnvironment environment = new BrokerEnvironment(
+                createLoop("control"),
+                shardLoops,
+                disks.stream().map(disk -> attachDisk(process, disk)).toList(),
+                transport,
+                scheduler.createRandom(),
+                process.getAllocator(),
+                channelDecorator,
+                reason -> handleFailure(process, new IllegalStateException(reason)));
+        BrokerNodeConfig config =
+                new BrokerNodeConfig(identity, cluster.getControllerEndpoints(), GROUP_CONFIG, TopicDefaults.STANDARD);
+        handleCompletion(BrokerNode.open(config, environment), this::registerNode);
+    }
+
+    @Override
+    void onTerminated(Termination termination) {
+        BrokerNode terminated = node;
+        node = null;
+        if (terminated != null) {
+            nodeListeners.forEach(listener -> listener.onNodeTerminated(terminated));
+        }
+        for (SimulatedDisk disk : disks) {
+            switch (termination) {
+                case CRASH -> disk.getFileSystem().crashProcess();
+                case POWER_LOSS -> disk.getFileSystem().losePower();
+            }
+        }
+    }
+
+    private void registerNode(BrokerNode opened) {
+        node = opened;
+        nodeListeners.forEach(listener -> listener.onNodeOpened(opened));
+        for (Shard shard : opened.getShards().getShards()) {
+            shard.getLoop().execute(() -> shard.addReplicaListener(replicaListener));
+        }
+        handleCompletion(opened.start(), _ -> LOG.info("{} is serving", this));
+    }
+
+    private BrokerEnvironment.Disk attachDisk(SimulatedProcess process, SimulatedDisk disk) {
+        String prefix = disk.getPath().getFileName() + "-";
+        IoLoops loops = new IoLoops(
+                disk.createIoLoop(process, prefix + "wal"),
+                disk.createIoLoop(process, prefix + "background"),
+                List.of(disk.createIoLoop(process, prefix + "read-0"), disk.createIoLoop(process, prefix + "read-1")));
+        return new BrokerEnvironment.Disk(disk.getPath(), cluster.getConfig().storage(), disk.getFileSystem(), loops);
+    }
+
+    /** Continues outside of the future, which would swallow a violation, and only while the same process runs. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private <T> void handleCompletion(CompletableFuture<T> future, Consumer<T> onSuccess) {
+        SimulatedProcess process = getProcess();
+        future.whenComplete((value, failure) -> scheduler.scheduleNanos(0, () -> {
+            if (failure != null) {
+                handleFailure(process, failure);
+            } else if (process.isRunning()) {
+                onSuccess.accept(value);
+            }
+        }));
+    }
+
+    /** A broker may exit only because of an I/O error. */
+    private void handleFailure(SimulatedProcess process, Throwable failure) {
+        if (!process.isRunning()) {
+            return;
+        }
+        if (failure.getCause() instanceof SimulatedCrashError) {
+            completeCrashDuringIo();
+        } else if (hasSeenIoError()) {
+            CodeProbes.recordHit("simulator.broker_exit");
+            LOG.info("{} exits: {}", this, failure.toString());
+            terminateProcess(Termination.CRASH, drawDowntimeMs());
+        } else {
+            throw new AssertionError("Progress: " + this + " exited without an I/O error: " + failure, failure);
+        }
+    }
+
+    private void checkResourcesReleased() {
+        int handleCount = disks.stream()
+                .mapToInt(disk -> disk.getFileSystem().getOpenHandleCount())
+                .sum();
+        long byteCount = getProcess().getAllocatedBytes();
+        if (byteCount != 0 || handleCount != 0) {
+            throw new AssertionError("Leak: " + this + " stopped with " + byteCount + " bytes of buffers and "
+                    + handleCount + " open files");
+        }
+    }
+
+    private void completeCrashDuringIo() {
+        CodeProbes.recordHit("simulator.crash_during_io");
+        terminateProcess(random.nextBoolean() ? Termination.CRASH : Termination.POWER_LOSS, drawDowntimeMs());
+    }
+
+    private long drawDowntimeMs() {
+        return Randomness.drawLogUniform(random, 10, MAX_DOWNTIME_MS);
+    }
+
+    private long countIoErrors() {
+        return disks.stream()
+                .mapToLong(disk -> disk.getFileSystem().getFaults().getErrorCount())
+                .sum();
+    }
+}

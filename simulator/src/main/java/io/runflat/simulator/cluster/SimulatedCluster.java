@@ -1,0 +1,134 @@
+package io.runflat.simulator.cluster;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.server.node.BrokerNode;
+import io.runflat.testkit.SimulationScheduler;
+import io.runflat.testkit.network.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All machines of one run, their network, and the committed metadata as no single node knows it. */
+public final class SimulatedCluster {
+    static final String CLUSTER_ID = "simulation";
+
+    private static final int CONTROLLER_COUNT = 3;
+    private static final int FIRST_CONTROLLER_ID = 101;
+    private static final long RESTART_CHECK_INTERVAL_MS = 10;
+
+    private final SimulationScheduler scheduler;
+    private final SimulationConfig config;
+    private final RandomGenerator random;
+    private final SimulatedNetwork network;
+    private final SimulatedQuorum quorum;
+    private final EventLoop clientLoop;
+    private final List<SimulatedBroker> brokers;
+    private final List<SimulatedController> controllers;
+    private final List<SimulatedMachine> machines;
+    private final CommittedMetadata committedMetadata = new CommittedMetadata();
+    private ClusterImage committedImage = ClusterImage.EMPTY;
+    private final List<Consumer<ClusterImage>> imageListeners = new ArrayList<>();
+
+    public SimulatedCluster(SimulationScheduler scheduler, SimulationConfig config) {
+        this.scheduler = scheduler;
+        this.config = config;
+        this.random = scheduler.createRandom();
+        this.network = new SimulatedNetwork(scheduler);
+        network.setDelayNanos(20_000, config.maxNetworkDelayMicros() * 1_000L);
+        network.setWritabilityLimit(config.writabilityLimit());
+        this.quorum = new SimulatedQuorum(scheduler, network, CONTROLLER_COUNT, this::applyEntry);
+        this.clientLoop = scheduler.createProcess("client").createLoop("main");
+        this.brokers = IntStream.rangeClosed(1, config.brokerCount())
+                .mapToObj(brokerId -> new SimulatedBroker(this, brokerId))
+                .toList();
+        this.controllers = IntStream.range(0, CONTROLLER_COUNT)
+                .mapToObj(index -> new SimulatedController(this, FIRST_CONTROLLER_ID + index))
+                .toList();
+        this.machines = Stream.<SimulatedMachine>concat(brokers.stream(), controllers.stream())
+                .toList();
+    }
+
+    /** Starts all machines, and from then on each one whose downtime has passed. */
+    public void startStoppedMachines() {
+        machines.forEach(SimulatedMachine::startIfDue);
+        scheduler.scheduleMs(RESTART_CHECK_INTERVAL_MS, this::startStoppedMachines);
+    }
+
+    /** The callback never runs if no broker is serving or the chosen one dies. */
+    public <R> void sendThroughAnyBroker(ControllerRequest<R> request, long timeoutMs, Consumer<R> callback) {
+        List<BrokerNode> nodes = brokers.stream()
+                .map(SimulatedBroker::findServingNode)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!nodes.isEmpty()) {
+            Randomness.pickElement(random, nodes)
+                    .getLifecycle()
+                    .getChannel()
+                    .send(request, timeoutMs, clientLoop, callback);
+        }
+    }
+
+    /** {@code listener} receives each image at the instant at which it commits. */
+    public void addImageListener(Consumer<ClusterImage> listener) {
+        imageListeners.add(listener);
+    }
+
+    public ClusterImage getCommittedImage() {
+        return committedImage;
+    }
+
+    public SimulationScheduler getScheduler() {
+        return scheduler;
+    }
+
+    public SimulationConfig getConfig() {
+        return config;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    public SimulatedQuorum getQuorum() {
+        return quorum;
+    }
+
+    public SimulatedBroker getBroker(int brokerId) {
+        return brokers.get(brokerId - 1);
+    }
+
+    public List<SimulatedBroker> getBrokers() {
+        return brokers;
+    }
+
+    public List<SimulatedController> getControllers() {
+        return controllers;
+    }
+
+    public List<SimulatedMachine> getMachines() {
+        return machines;
+    }
+
+    SortedMap<Integer, Endpoint> getControllerEndpoints() {
+        SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
+        controllers.forEach(controller -> endpoints.put(controller.getNodeId(), controller.getEndpoint()));
+        return endpoints;
+    }
+
+    private void applyEntry(MetadataLog.Position position, byte[] entry) {
+        committedMetadata.applyEntry(position, entry);
+        committedImage = committedMetadata.createImage();
+        imageListeners.forEach(listener -> listener.accept(committedImage));
+    }
+}

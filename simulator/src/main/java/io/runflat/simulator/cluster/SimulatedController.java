@@ -1,0 +1,43 @@
+package io.runflat.simulator.cluster;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.ControllerConfig;
+import io.runflat.server.node.ControllerNode;
+import io.runflat.testkit.SimulatedProcess;
+import io.runflat.transport.Transport;
+
+/** A machine that runs the production {@link ControllerNode} on the {@link SimulatedQuorum}. */
+public final class SimulatedController extends SimulatedMachine {
+
+    SimulatedController(SimulatedCluster cluster, int nodeId) {
+        super(cluster, "controller", nodeId);
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void startNode(SimulatedProcess process, Transport transport) {
+        ControllerConfig config = new ControllerConfig(
+                getNodeId(),
+                SimulatedCluster.CLUSTER_ID,
+                cluster.getControllerEndpoints(),
+                ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
+                cluster.getConfig().recoveryWaitMs(),
+                ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
+                cluster.getConfig().autoLeaderRebalance(),
+                ControllerConfig.DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
+                cluster.getConfig().witnessIntervalMs());
+        EventLoop loop = createLoop("main");
+        new ControllerNode(
+                        config,
+                        loop,
+                        transport,
+                        cluster.getQuorum().createMember(this, loop),
+                        scheduler.createRandom(),
+                        this::failRun)
+                .start();
+    }
+
+    private void failRun(String reason) {
+        throw new AssertionError("Progress: " + this + " exited: " + reason);
+    }
+}

@@ -1,0 +1,89 @@
+package io.runflat.simulator.cluster;
+
+import io.runflat.controller.ControllerConfig;
+import io.runflat.storage.StorageConfig;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The shape, the load and the faults of one run. Leaving out a random subset of the faults reaches states that a run
+ * with all of them would keep interrupting.
+ *
+ * @param faultIntervalMs the mean time between two faults
+ * @param followUpProbability the probability that a further fault closely follows a change of the partitions
+ * @param produceIntervalMs the mean time between two bursts of one producer
+ */
+public record SimulationConfig(
+        int brokerCount,
+        int maxShardCount,
+        int directoryCount,
+        int topicCount,
+        int partitionsPerTopic,
+        boolean groupsEnabled,
+        int produceIntervalMs,
+        int maxBatchBytes,
+        int maxNetworkDelayMicros,
+        int writabilityLimit,
+        long recoveryWaitMs,
+        long witnessIntervalMs,
+        boolean autoLeaderRebalance,
+        StorageConfig storage,
+        int faultPhaseMs,
+        int faultIntervalMs,
+        double followUpProbability,
+        List<FaultType> faultTypes) {
+
+    /** Longer than any run, so that a recovery election waits for every replica. */
+    private static final long UNLIMITED_RECOVERY_WAIT_MS = 3_600_000;
+
+    public static SimulationConfig drawConfig(RandomGenerator random) {
+        double faultProbability = Randomness.drawLogUniform(random, 12, 80) / 100.0;
+        int topicCount = random.nextInt(1, 3);
+        int partitionsPerTopic = random.nextInt(1, 4);
+        return new SimulationConfig(
+                random.nextInt(3, 6),
+                random.nextInt(1, 4),
+                random.nextInt(1, 3),
+                topicCount,
+                partitionsPerTopic,
+                random.nextInt(3) == 0,
+                topicCount * partitionsPerTopic * Randomness.drawLogUniform(random, 20, 200),
+                Randomness.drawLogUniform(random, 100, 6_000),
+                Randomness.drawLogUniform(random, 100, 5_000),
+                Randomness.drawLogUniform(random, 1 << 10, 1 << 20),
+                random.nextBoolean()
+                        ? UNLIMITED_RECOVERY_WAIT_MS
+                        : Randomness.drawLogUniform(random, 100, (int) ControllerConfig.DEFAULT_RECOVERY_WAIT_MS),
+                Randomness.drawLogUniform(random, 300, (int) ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS),
+                random.nextBoolean(),
+                drawStorageConfig(random),
+                random.nextInt(5_000, 20_000),
+                Randomness.drawLogUniform(random, 150, 2_000),
+                random.nextBoolean() ? 0 : random.nextDouble(0.7),
+                Arrays.stream(FaultType.values())
+                        .filter(_ -> random.nextDouble() < faultProbability)
+                        .toList());
+    }
+
+    /**
+     * Returns whether a replica may lose data without anyone noticing. An election that does not wait for all replicas
+     * could then count it as intact, which is a second failure and outside the promises.
+     */
+    public boolean toleratesUndetectedLoss() {
+        return recoveryWaitMs == UNLIMITED_RECOVERY_WAIT_MS;
+    }
+
+    private static StorageConfig drawStorageConfig(RandomGenerator random) {
+        StorageConfig tiny = StorageConfig.createTiny();
+        StorageConfig.Timing timing = tiny.timing();
+        return tiny.withMemoryBudget(tiny.memory().budgetBytes() << random.nextInt(3))
+                .withTiming(new StorageConfig.Timing(
+                        timing.tickMs(),
+                        timing.retentionCheckMs(),
+                        Randomness.drawLogUniform(random, 200, 10_000),
+                        Randomness.drawLogUniform(random, 500, (int) timing.stallTimeoutMs()),
+                        Randomness.drawLogUniform(random, 300, (int) timing.healthyPeriodMs()),
+                        timing.producerExpirationMs()));
+    }
+}

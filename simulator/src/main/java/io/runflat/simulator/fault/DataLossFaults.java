@@ -1,0 +1,138 @@
+package io.runflat.simulator.fault;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.simulator.check.ConvergenceChecker;
+import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.simulator.cluster.SimulatedDisk;
+import io.runflat.storage.DataDirectory;
+import io.runflat.testkit.SimulatedProcess.Termination;
+import io.runflat.testkit.file.DiskSnapshot;
+import io.runflat.testkit.file.SimulatedFileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Faults that destroy synced data. The promises cover one lost copy, so they hit one broker until the cluster is fully
+ * replicated again. Bit rot stays latent until it is read, so after it the target never changes.
+ */
+final class DataLossFaults {
+    private static final Logger LOG = LoggerFactory.getLogger(DataLossFaults.class);
+
+    /** {@code sequence} is the durable WAL sequence that the broker knew when the copy was taken. */
+    private record DiskCopy(
+            SimulatedBroker broker,
+            SimulatedDisk disk,
+            DiskSnapshot snapshot,
+            DirectoryId directoryId,
+            long sequence) {}
+
+    private final SimulatedCluster cluster;
+    private final ConvergenceChecker convergence;
+    private final FaultTimer timer;
+    private final RandomGenerator random;
+    private final List<DiskCopy> copies = new ArrayList<>();
+    private @Nullable SimulatedBroker damagedBroker;
+    private boolean corrupted;
+
+    DataLossFaults(SimulatedCluster cluster, ConvergenceChecker convergence, FaultTimer timer) {
+        this.cluster = cluster;
+        this.convergence = convergence;
+        this.timer = timer;
+        this.random = cluster.getScheduler().createRandom();
+    }
+
+    void copyDisk() {
+        SimulatedBroker broker = Randomness.pickElement(random, cluster.getBrokers());
+        SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
+        DataDirectory directory = broker.findDirectory(disk);
+        if (directory != null) {
+            DiskSnapshot snapshot = disk.getFileSystem().takeSnapshot();
+            copies.add(new DiskCopy(broker, disk, snapshot, directory.getId(), directory.getDurableSequence()));
+        }
+    }
+
+    void wipeDisks() {
+        SimulatedBroker broker = pickTarget();
+        stopTarget(broker);
+        int count = random.nextInt(broker.getDisks().size()) + 1;
+        for (SimulatedDisk disk : Randomness.pickElements(random, broker.getDisks(), count)) {
+            LOG.info("Wiping {}", disk);
+            disk.markDamaged();
+            disk.getFileSystem().wipeDisk();
+        }
+    }
+
+    void restoreOldDisk() {
+        SimulatedBroker broker = pickTarget();
+        List<DiskCopy> candidates = copies.stream()
+                .filter(copy -> copy.broker().equals(broker))
+                .filter(copy -> cluster.getConfig().toleratesUndetectedLoss() || isBelowWitness(copy))
+                .toList();
+        if (!candidates.isEmpty()) {
+            DiskCopy copy = Randomness.pickElement(random, candidates);
+            stopTarget(broker);
+            LOG.info("Restoring {} to directory {} at sequence {}", copy.disk(), copy.directoryId(), copy.sequence());
+            copy.disk().markDamaged();
+            copy.disk().getFileSystem().restoreSnapshot(copy.snapshot());
+        }
+    }
+
+    /** Corruption of the last WAL frame looks like a torn write, so it may go undetected. */
+    void corruptFile() {
+        SimulatedBroker broker = pickTarget();
+        SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
+        SimulatedFileSystem fileSystem = disk.getFileSystem();
+        List<Path> files = fileSystem.listFiles();
+        if (files.isEmpty() || !cluster.getConfig().toleratesUndetectedLoss()) {
+            return;
+        }
+        damagedBroker = broker;
+        corrupted = true;
+        disk.markDamaged();
+        Path file = Randomness.pickElement(random, files);
+        try {
+            int size = (int) fileSystem.getFileSize(file);
+            for (int count = random.nextInt(1, 9); count > 0 && size > 0; count--) {
+                int position =
+                        random.nextBoolean() ? random.nextInt(size) : Randomness.drawLogUniform(random, 1, size) - 1;
+                LOG.info("Corrupting byte {} of {} on {}", position, file, broker);
+                fileSystem.corruptByte(file, position);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** One frame may have been durable before the broker knew it. */
+    private boolean isBelowWitness(DiskCopy copy) {
+        BrokerInfo broker =
+                cluster.getCommittedImage().brokers().get(copy.broker().getNodeId());
+        return broker != null
+                && broker.directories().stream()
+                        .anyMatch(directory -> directory.id().equals(copy.directoryId())
+                                && directory.witnessSequence() > copy.sequence() + 1);
+    }
+
+    private SimulatedBroker pickTarget() {
+        if (!corrupted && convergence.findMetadataProblems().isEmpty()) {
+            damagedBroker = null;
+        }
+        return damagedBroker != null ? damagedBroker : Randomness.pickElement(random, cluster.getBrokers());
+    }
+
+    private void stopTarget(SimulatedBroker broker) {
+        damagedBroker = broker;
+        broker.terminateProcess(
+                random.nextBoolean() ? Termination.CRASH : Termination.POWER_LOSS, timer.drawDurationMs());
+    }
+}

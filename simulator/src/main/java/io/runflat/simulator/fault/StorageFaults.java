@@ -1,0 +1,85 @@
+package io.runflat.simulator.fault;
+
+import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.simulator.cluster.SimulatedDisk;
+import io.runflat.testkit.SimulatedProcess.Termination;
+import io.runflat.testkit.file.DiskFaults;
+import io.runflat.testkit.file.DiskFaults.Operation;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Disk faults that destroy no synced data, so any number of disks may have them at once. */
+final class StorageFaults {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageFaults.class);
+
+    private final SimulatedCluster cluster;
+    private final FaultTimer timer;
+    private final RandomGenerator random;
+
+    StorageFaults(SimulatedCluster cluster, FaultTimer timer) {
+        this.cluster = cluster;
+        this.timer = timer;
+        this.random = cluster.getScheduler().createRandom();
+    }
+
+    void stallDisk() {
+        SimulatedDisk disk = pickDisk();
+        LOG.info("Stalling {}", disk);
+        disk.setStalled(true);
+        timer.scheduleEnd(() -> {
+            LOG.info("The stall of {} ends", disk);
+            disk.setStalled(false);
+        });
+    }
+
+    void slowDownDisk() {
+        SimulatedDisk disk = pickDisk();
+        int latencyMs = Randomness.drawLogUniform(random, 10, 500);
+        LOG.info("Slowing {} by up to {} ms", disk, latencyMs);
+        disk.setExtraLatencyMs(latencyMs);
+        timer.scheduleEnd(() -> disk.setExtraLatencyMs(0));
+    }
+
+    void fillDisk() {
+        SimulatedDisk disk = pickDisk();
+        LOG.info("Filling {}", disk);
+        disk.getFileSystem().setFull(true);
+        timer.scheduleEnd(() -> {
+            LOG.info("{} has free space", disk);
+            disk.getFileSystem().setFull(false);
+        });
+    }
+
+    void injectIoErrors() {
+        failOperations(Randomness.pickElements(random, List.of(Operation.values()), random.nextInt(1, 4)));
+    }
+
+    void failSyncs() {
+        failOperations(List.of(Operation.SYNC));
+    }
+
+    /** A failed directory stays failed until the process restarts, which an operator does after repairing the disk. */
+    private void failOperations(List<Operation> operations) {
+        SimulatedBroker broker = Randomness.pickElement(random, cluster.getBrokers());
+        SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
+        DiskFaults faults = disk.getFileSystem().getFaults();
+        double probability = random.nextBoolean() ? 1 : 0.1;
+        LOG.info("Failing {} on {} with probability {}", operations, disk, probability);
+        faults.failOperations((operation, _) -> operations.contains(operation) && random.nextDouble() < probability);
+        timer.scheduleEnd(() -> {
+            faults.failOperations((_, _) -> false);
+            if (broker.hasSeenIoError()) {
+                broker.terminateProcess(Termination.CRASH, 0);
+            }
+        });
+    }
+
+    private SimulatedDisk pickDisk() {
+        return Randomness.pickElement(
+                random, Randomness.pickElement(random, cluster.getBrokers()).getDisks());
+    }
+}

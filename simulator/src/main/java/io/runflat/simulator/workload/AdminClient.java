@@ -1,0 +1,176 @@
+package io.runflat.simulator.workload;
+
+import static io.runflat.simulator.check.Violations.checkPromise;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.simulator.check.HistoryChecker;
+import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates the workload's topics whenever they are missing, and changes them on request. */
+public final class AdminClient extends SimulatedClient {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminClient.class);
+    private static final long STEP_INTERVAL_MS = 100;
+    private static final int TIMEOUT_MS = 3_000;
+    private static final int REPLICATION_FACTOR = 3;
+
+    private final HistoryChecker history;
+    private final List<String> topicNames;
+    private final List<TopicId> deletedTopicIds = new ArrayList<>();
+
+    public AdminClient(SimulatedCluster cluster, HistoryChecker history, List<String> topicNames) {
+        super(cluster, STEP_INTERVAL_MS);
+        this.history = history;
+        this.topicNames = topicNames;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return cluster.getCommittedImage().topicsByName().keySet().containsAll(topicNames);
+    }
+
+    @Override
+    void runStep() {
+        for (String name : topicNames) {
+            if (!cluster.getCommittedImage().topicsByName().containsKey(name)) {
+                createTopic(name);
+            }
+        }
+    }
+
+    /** Also repeats an earlier deletion, which must not reach the topic that now has that name. */
+    public void deleteTopic() {
+        if (!deletedTopicIds.isEmpty()) {
+            TopicId topicId = Randomness.pickElement(random, deletedTopicIds);
+            sendRequest(
+                    new DeleteTopicsRequest(List.of(topicId)),
+                    response -> checkPromise(
+                            !isSuccess(response), "P4: the deletion of deleted topic %s succeeded", topicId));
+        }
+        TopicInfo topic = cluster.getCommittedImage().topicsByName().get(Randomness.pickElement(random, topicNames));
+        if (topic != null) {
+            sendRequest(new DeleteTopicsRequest(List.of(topic.id())), response -> {
+                if (isSuccess(response)) {
+                    deletedTopicIds.add(topic.id());
+                }
+            });
+        }
+    }
+
+    public void reassignPartition() {
+        List<Integer> brokerIds =
+                cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList();
+        int replicaCount = Math.min(brokerIds.size(), REPLICATION_FACTOR + (random.nextInt(4) == 0 ? 1 : 0));
+        changeRandomPartition((topic, index) -> {
+            boolean cancel = !topic.partitions().get(index).targetReplicas().isEmpty() && random.nextBoolean();
+            var reassignment = new AlterReassignmentsRequest.Reassignment(
+                    new PartitionId(topic.id(), index),
+                    cancel ? null : Randomness.pickElements(random, brokerIds, replicaCount));
+            return new AlterReassignmentsRequest(List.of(reassignment), true);
+        });
+    }
+
+    /** Never below 2, where the promises end. */
+    public void changeMinInsyncReplicas() {
+        changeRandomPartition((topic, index) -> {
+            String value = topic.partitions().get(index).minInsyncReplicas() == 2 ? "3" : "2";
+            var change = new AlterTopicConfigsRequest.Change(
+                    "min.insync.replicas", AlterTopicConfigsRequest.Operation.SET, value);
+            return new AlterTopicConfigsRequest(
+                    List.of(new AlterTopicConfigsRequest.Topic(topic.id(), List.of(change), false)), false);
+        });
+    }
+
+    public void electPreferredLeader() {
+        changeRandomPartition((topic, index) -> {
+            var target = new ElectLeadersRequest.Target(
+                    new PartitionId(topic.id(), index),
+                    topic.partitions().get(index).leaderEpoch());
+            return new ElectLeadersRequest(ElectLeadersRequest.Type.PREFERRED, List.of(target), false);
+        });
+    }
+
+    public void trimLog() {
+        int partitionIndex = random.nextInt(cluster.getConfig().partitionsPerTopic());
+        ClientMetadata metadata =
+                new ClientMetadata(cluster, Randomness.pickElement(random, topicNames), partitionIndex);
+        ClientConnection connection = metadata.openConnection(false);
+        if (connection == null) {
+            return;
+        }
+        connection.sendRequest(partition -> {
+            if (partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE) {
+                long highWatermark = partition.getHighWatermark();
+                long offset = random.nextBoolean() ? highWatermark : random.nextLong(highWatermark + 1);
+                history.getLog(partition.getId()).permitStartOffset(offset);
+                LOG.info("Trimming {} to offset {}", partition.getId(), offset);
+                partition.advanceLogStartOffset(offset, TIMEOUT_MS, error -> LOG.debug("Trim result: {}", error));
+            }
+        });
+    }
+
+    private void createTopic(String name) {
+        Map<String, String> settings = new TreeMap<>();
+        settings.put("retention.ms", "-1");
+        settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 256 << 10)));
+        if (random.nextInt(4) == 0) {
+            settings.put("retention.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 128 << 10)));
+        }
+        var topic = new CreateTopicsRequest.Topic(
+                name, cluster.getConfig().partitionsPerTopic(), REPLICATION_FACTOR, List.of(), settings);
+        sendRequest(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false), _ -> {});
+    }
+
+    private interface RequestFactory {
+        ControllerRequest<?> createRequest(TopicInfo topic, int partitionIndex);
+    }
+
+    private void changeRandomPartition(RequestFactory factory) {
+        ClusterImage image = cluster.getCommittedImage();
+        if (!image.topics().isEmpty()) {
+            TopicInfo topic =
+                    Randomness.pickElement(random, List.copyOf(image.topics().values()));
+            sendRequest(
+                    factory.createRequest(
+                            topic, random.nextInt(topic.partitions().size())),
+                    _ -> {});
+        }
+    }
+
+    private <R> void sendRequest(ControllerRequest<R> request, Consumer<R> callback) {
+        cluster.sendThroughAnyBroker(request, TIMEOUT_MS, response -> {
+            LOG.info("{} returned {}", request, response);
+            callback.accept(response);
+        });
+    }
+
+    private static boolean isSuccess(Outcome.Response response) {
+        return response.outcomes().getFirst().isSuccess();
+    }
+
+    @Override
+    public String toString() {
+        return "admin client of " + topicNames;
+    }
+}
