@@ -36,6 +36,7 @@ public final class SimulatorCommand implements Callable<Integer> {
     private boolean tracing;
 
     @Option(names = "--help", usageHelp = true, description = "Show this help.")
+    @SuppressWarnings("UnusedVariable") // Picocli reads it.
     private boolean helpRequested;
 
     public static void main(String[] arguments) {

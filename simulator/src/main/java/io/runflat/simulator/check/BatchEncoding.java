@@ -34,8 +34,8 @@ final class BatchEncoding {
                 .writeInt(stream.isIdempotent() ? stream.getRecordCount() : -1)
                 .writeInt(recordCount);
         buffer.writeLong(SIGNATURE).writeInt(batchId).writeLong(SIGNATURE).writeInt(batchId);
-        while (buffer.isWritable()) {
-            buffer.writeByte(1 + (batchId + buffer.writerIndex()) % 127);
+        for (int index = buffer.writerIndex(); index < bytes.length; index++) {
+            bytes[index] = (byte) ((batchId + index) & Byte.MAX_VALUE);
         }
         RecordBatches.setAttributesAndMaxTimestamp(buffer, 0, (short) 0, timestampMs);
         return bytes;

@@ -6,7 +6,7 @@ public final class Violations {
 
     /** {@code format} starts with the name of the promise or property, and describes the violation. */
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would need a dependency on Error Prone.
-public static void checkPromise(boolean condition, String format, Object... arguments) {
+    public static void checkPromise(boolean condition, String format, Object... arguments) {
         if (!condition) {
             throw new AssertionError(String.format(format, arguments));
         }
