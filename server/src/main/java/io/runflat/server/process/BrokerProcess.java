@@ -44,7 +44,7 @@ final class BrokerProcess extends NodeProcess {
     }
 
     @Override
-    public void start() throws IOException {
+    void startNode() throws IOException {
         BrokerNode node = openNode();
         KafkaServer kafkaServer = new KafkaServer(
                 config.createKafkaServerConfig(),

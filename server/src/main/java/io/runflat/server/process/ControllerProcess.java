@@ -42,7 +42,7 @@ final class ControllerProcess extends NodeProcess {
     }
 
     @Override
-    public void start() throws IOException {
+    void startNode() throws IOException {
         for (Endpoint endpoint : config.getListeners().bound().values()) {
             SocketListener.bind(endpoint, raftLoop, List.of(raftLoop), allocator, transport::acceptChannel);
         }

@@ -50,10 +50,18 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
      *
      * @throws IOException if a listener cannot be bound or no data directory opens
      */
-    public abstract void start() throws IOException;
+    public final void start() throws IOException {
+        startNode();
+        Thread.ofPlatform().daemon().name("preload").start(() -> {
+            ProcessFiles.deleteExtractedLibraries();
+            ProcessFiles.preloadClasses();
+        });
+    }
 
     /** Blocks for a bounded time, after which the process should exit. May run while {@link #start} blocks. */
     public abstract void shutDown();
+
+    abstract void startNode() throws IOException;
 
     final FileSystem createFileSystem(Path dataDirectory) {
         FileSystem fileSystem = new LocalFileSystem();
