@@ -22,7 +22,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.tools.ProducerPerformance;
 import org.apache.kafka.tools.TopicCommand;
 import org.junit.jupiter.api.AfterAll;
@@ -131,7 +130,7 @@ class StockClientsIT {
     @Test
     void refusesTransactions() {
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
-            assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+            assertThatThrownBy(producer::initTransactions).hasMessageContaining("does not support transactions");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.server.config;
 
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,7 @@ record Setting<T>(
             checkSyntax(text);
             return format.parser().apply(text);
         } catch (IllegalArgumentException e) {
-            String cause = e.getMessage() == null || e.getMessage().isEmpty() ? "" : e.getMessage() + "; ";
-            throw new ConfigException(
-                    "Invalid " + name + "=" + escapeInvisible(text) + ": " + cause + "expected " + format.description(),
-                    e);
+            throw new ConfigException("Invalid " + name + "=" + escapeInvisible(text) + ": " + describeError(e), e);
         }
     }
 
@@ -37,6 +35,16 @@ record Setting<T>(
         return INVISIBLE_CHARACTER
                 .matcher(text)
                 .replaceAll(match -> "<U+%04X>".formatted(match.group().codePointAt(0)));
+    }
+
+    /** A topic setting's parser wraps its cause, which already ends with the expected values. */
+    private String describeError(Throwable error) {
+        String expectation = "expected " + format.description();
+        String cause = Objects.requireNonNullElse(error.getCause(), error).getMessage();
+        if (cause == null || cause.isEmpty()) {
+            return expectation;
+        }
+        return cause.endsWith(expectation) ? cause : cause + "; " + expectation;
     }
 
     /** Refuses habits from other file formats, which would silently become part of a path or an ID. */

@@ -259,7 +259,7 @@ final class Settings {
             define(
                     setting.getBrokerSettingName(),
                     BROKER,
-                    new ValueFormat<>("as for the topic setting", setting::normalizeValue),
+                    new ValueFormat<>(setting.describeValidValues(), setting::normalizeValue),
                     setting.getDefaultValue(),
                     "The default of the topic setting `" + setting.getName() + "`. " + setting.getDocumentation());
         }

@@ -1,5 +1,6 @@
 package io.runflat.server.process;
 
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.Endpoint;
 import io.runflat.kafka.KafkaServer;
@@ -61,7 +62,7 @@ final class BrokerProcess extends NodeProcess {
             Consumer<Channel> initializer = name.equals(config.getListeners().internalName())
                     ? channel -> transport.acceptChannel(channel, clientInitializer)
                     : clientInitializer;
-            SocketListener.bind(listener.getValue(), controlLoop, shardLoops, allocator, initializer);
+            SocketListener.bind(listener.getValue(), controlLoop, shardLoops, networkAllocator, initializer);
         }
         components = started;
         node.start().join();
@@ -86,7 +87,7 @@ final class BrokerProcess extends NodeProcess {
                         .toList(),
                 transport,
                 new SplittableRandom(),
-                allocator,
+                PooledByteBufAllocator.DEFAULT,
                 this::decorateChannel,
                 fatalErrorHandler);
         try {

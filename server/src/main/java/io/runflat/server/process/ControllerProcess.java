@@ -44,7 +44,7 @@ final class ControllerProcess extends NodeProcess {
     @Override
     void startNode() throws IOException {
         for (Endpoint endpoint : config.getListeners().bound().values()) {
-            SocketListener.bind(endpoint, raftLoop, List.of(raftLoop), allocator, transport::acceptChannel);
+            SocketListener.bind(endpoint, raftLoop, List.of(raftLoop), networkAllocator, transport::acceptChannel);
         }
         node.start().join();
     }

@@ -1,7 +1,6 @@
 package io.runflat.server.process;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.runflat.common.file.FileSystem;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.server.config.NodeConfig;
@@ -25,14 +24,16 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
 
     final NodeConfig config;
     final Consumer<String> fatalErrorHandler;
-    final ByteBufAllocator allocator = PooledByteBufAllocator.DEFAULT;
+    /** The adaptive allocator. The pooled one takes an arena lock for every buffer above 32 KiB. */
+    final ByteBufAllocator networkAllocator = ByteBufAllocator.DEFAULT;
+
     final NettyTransport transport;
     private final Optional<FaultInjector> faultInjector;
 
     NodeProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
-        transport = new NettyTransport(config.getClusterId(), allocator);
+        transport = new NettyTransport(config.getClusterId(), networkAllocator);
         faultInjector = config.findFaultControlFile()
                 .map(file -> FaultInjector.start(file, ThreadEventLoop.start("fault-injection")));
     }

@@ -29,7 +29,8 @@ final class ProcessFiles {
                 if (url.openConnection() instanceof JarURLConnection jar) {
                     for (JarEntry entry : Collections.list(jar.getJarFile().entries())) {
                         if (NODE_CLASS.matcher(entry.getName()).matches()) {
-                            loader.loadClass(entry.getName().replace(".class", "").replace('/', '.'));
+                            loader.loadClass(
+                                    entry.getName().replace(".class", "").replace('/', '.'));
                         }
                     }
                 }
@@ -48,14 +49,17 @@ final class ProcessFiles {
             return;
         }
         try {
-            Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir")).toRealPath();
+            Path temporaryDirectory =
+                    Path.of(System.getProperty("java.io.tmpdir")).toRealPath();
             List<Path> mappedFiles = Files.readAllLines(MEMORY_MAP).stream()
                     .filter(line -> line.endsWith(".so"))
                     .map(line -> Path.of(line.substring(line.indexOf('/'))))
                     .toList();
             for (Path file : mappedFiles) {
                 if (temporaryDirectory.equals(file.getParent())
-                        && EXTRACTED_LIBRARY.matcher(file.getFileName().toString()).matches()) {
+                        && EXTRACTED_LIBRARY
+                                .matcher(file.getFileName().toString())
+                                .matches()) {
                     Files.deleteIfExists(file);
                     Files.deleteIfExists(Path.of(file + ".lck"));
                 }
