@@ -94,7 +94,7 @@ final class CrashModelTest {
         }
 
         private void applyOperations() {
-            for (int step = 0; step < 700 && storage.process.isRunning(); step++) {
+            for (int step = 0; step < 400 && storage.process.isRunning(); step++) {
                 // The minimum of two draws makes the low indexes hot.
                 ModelledLog log = logs.get(Math.min(random.nextInt(logs.size()), random.nextInt(logs.size())));
                 log.applyRandomOperation();
@@ -103,11 +103,24 @@ final class CrashModelTest {
                     storage.scheduler.runForMs(random.nextInt(50) == 0 ? 300 : random.nextInt(4));
                     logs.forEach(ModelledLog::observeDurablePosition);
                 }
+                if (random.nextInt(10) == 0) {
+                    interleaveWithTasks(log);
+                }
                 if (random.nextInt(200) == 0) {
                     injectTemporaryFault();
                 }
             }
             assertThat(storage.directory.getHealth()).isNotEqualTo(DirectoryHealth.FAILED);
+        }
+
+        /** Operations fall between the tasks of one loop turn, such as a checkpoint's capture and the WAL hand-off. */
+        private void interleaveWithTasks(ModelledLog log) {
+            for (int count = 0; count < 8 && storage.process.isRunning(); count++) {
+                log.applyRandomOperation();
+                long eventCount = storage.scheduler.getEventCount();
+                storage.scheduler.tryRunUntil(() -> storage.scheduler.getEventCount() > eventCount, 1);
+                logs.forEach(ModelledLog::observeDurablePosition);
+            }
         }
 
         private void injectTemporaryFault() {

@@ -56,7 +56,9 @@ public final class Checkpointer {
     }
 
     public void startCheckpointIfNeeded() throws IOException {
-        if (attempt == null && (requested || services.walFiles().needsCheckpoint())) {
+        if (attempt == null
+                && (requested
+                        || services.walFiles().needsCheckpoint(context.status().isFull()))) {
             Attempt started = new Attempt(services.walWriter().getCursor(), new CheckpointWriter(context, staging));
             attempt = started;
             stores.forEach(store -> store.collectImages(started));

@@ -128,10 +128,15 @@ final class HealthMonitor {
                 backlogBytes);
     }
 
-    /** Pacing ends when 50% of the pinned limit or 80% of the WAL is in use. */
+    /**
+     * Pacing ends when 50% of the pinned limit or 80% of the WAL is in use. Memory that waits for the WAL does not count,
+     * because faster flushes would only slow the WAL.
+     */
     private void updateWritePressure() {
-        double pinnedFraction =
-                (double) budget.getPinnedBytes() / config.memory().getPinnedLimitBytes();
+        long walBacklogBytes =
+                stores.stream().mapToLong(ShardLogStore::getWalBacklogBytes).sum();
+        double pinnedFraction = (double) (budget.getPinnedBytes() - walBacklogBytes)
+                / config.memory().getPinnedLimitBytes();
         double walFraction = services.walFiles().getLiveFraction();
         context.scheduler().setWritePressure(Math.max((pinnedFraction - 0.25) / 0.25, (walFraction - 0.5) / 0.3));
     }

@@ -46,6 +46,7 @@ public final class ShardLogStore implements LogStore {
     private long lastRetentionMs;
     private long lastExpirationMs;
     private volatile long backlogBytes;
+    private volatile long walBacklogBytes;
 
     public ShardLogStore(DirectoryServices services, EventLoop loop, ShardMemory memory, List<LogState> recoveredLogs) {
         this.services = services;
@@ -121,6 +122,11 @@ public final class ShardLogStore implements LogStore {
         return backlogBytes;
     }
 
+    /** The data that waited for the WAL at the last tick. Thread-safe. */
+    public long getWalBacklogBytes() {
+        return walBacklogBytes;
+    }
+
     /** Thread-safe. */
     public void startMaintenance() {
         loop.execute(this::runTick);
@@ -168,6 +174,7 @@ public final class ShardLogStore implements LogStore {
         }
         loop.scheduleMs(config.timing().tickMs(), this::runTick);
         tickTimeMs = loop.getClock().getMonotonicMs();
+        walBacklogBytes = submitter.getUnsyncedBytes();
         backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
         memory.evictExcess();
         coldCache.expireWindows(tickTimeMs);

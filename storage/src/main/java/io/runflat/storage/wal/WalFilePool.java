@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks which WAL files recovery would need (live) and which may be overwritten (free). Thread-safe. */
 public final class WalFilePool {
-    private static final int MAX_SPARE_FILE_COUNT = 8;
+    private static final int MIN_SPARE_FILE_COUNT = 8;
 
     private final int maxFileCount;
     private final Deque<WalFile> liveFiles;
@@ -39,8 +39,8 @@ public final class WalFilePool {
     }
 
     /** Starts early enough that the rest of the WAL takes the appends that arrive meanwhile. */
-    public synchronized boolean needsCheckpoint() {
-        return liveFiles.size() > 1 && (getLiveFraction() > 0.4 || freeFiles.isEmpty());
+    public synchronized boolean needsCheckpoint(boolean diskFull) {
+        return liveFiles.size() > 1 && (getLiveFraction() > 0.4 || (diskFull && freeFiles.isEmpty()));
     }
 
     /** Frees the files that precede the durable checkpoint's {@code cursor}. */
@@ -68,8 +68,14 @@ public final class WalFilePool {
         return freeFiles.size();
     }
 
+    /** The spare files grow with the live ones, so an idle directory stays small and a busy one gets ahead. */
     synchronized boolean needsNewFile() {
-        return getFileCount() < maxFileCount && freeFiles.size() < Math.min(MAX_SPARE_FILE_COUNT, maxFileCount / 2);
+        int spareCount = Math.min(MIN_SPARE_FILE_COUNT, maxFileCount / 2) + liveFiles.size();
+        return getFileCount() < maxFileCount && freeFiles.size() < spareCount;
+    }
+
+    synchronized boolean isRunningOut() {
+        return freeFiles.size() < Math.min(MIN_SPARE_FILE_COUNT / 2, liveFiles.size() + 1);
     }
 
     synchronized int allocateIndex() {

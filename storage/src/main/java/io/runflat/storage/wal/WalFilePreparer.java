@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * system's journal. Owned by the background loop.
  */
 public final class WalFilePreparer {
-    /** 125 MB/s. With fewer than two free files the writes are not paced. */
+    /** 125 MB/s. When the writer is about to run out, a whole file is written at once, ahead of any flush. */
     private static final long DELAY_NANOS_PER_BYTE = 8;
 
     private final DirectoryContext context;
@@ -55,11 +55,11 @@ public final class WalFilePreparer {
 
     private void continueFile(int position) throws IOException {
         int fileBytes = context.config().wal().fileBytes();
-        int length = Math.min(zeros.capacity(), fileBytes - position);
+        int length = pool.isRunningOut() ? fileBytes - position : Math.min(zeros.capacity(), fileBytes - position);
         try {
             writeZeros(position, length, position + length == fileBytes);
             if (position + length < fileBytes) {
-                long delayNanos = pool.getFreeCount() < 2 ? 0 : length * DELAY_NANOS_PER_BYTE;
+                long delayNanos = length * DELAY_NANOS_PER_BYTE;
                 context.background().submitTask(delayNanos, () -> continueFile(position + length));
                 return;
             }
@@ -79,11 +79,13 @@ public final class WalFilePreparer {
         if (position == 0) {
             context.fileSystem().deleteIfExists(temporaryPath);
             FrameHeader.UNUSED_FILE.encodeHeader(zeros, salt);
-        } else {
-            zeros.put(0, new byte[FrameHeader.SIZE]);
         }
         try (FileHandle file = context.fileSystem().openFile(temporaryPath, OpenMode.DIRECT_WRITE)) {
-            file.write(zeros.slice(0, length), position);
+            for (int writtenBytes = 0; writtenBytes < length; writtenBytes += zeros.capacity()) {
+                file.write(zeros.slice(0, Math.min(zeros.capacity(), length - writtenBytes)), position + writtenBytes);
+                zeros.put(0, new byte[FrameHeader.SIZE]);
+                context.background().getLoop().recordProgress();
+            }
             if (isLast) {
                 file.sync();
             }

@@ -1,0 +1,76 @@
+# Storage layout
+
+## Problem
+
+One broker stores 75 MB/s for 300 replicas, mostly in one-record batches, and every acknowledgment needs a sync. A volume
+capped at 3,000 IOPS does 333 buffered appends with `fdatasync` per second, and 1,400 synced overwrites. A sync per
+partition per commit is out of reach by two orders of magnitude, so all partitions share one pre-written WAL. The open
+questions were what happens behind it. The alternatives below were rejected by arithmetic, not built, unless a
+measurement is given.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a batch reach the WAL thread? | The entry refers to the range in the log's chunk | A staging copy doubles the memory of a stall: 600 MB instead of 300 MB for 4 s |
+| When are segments synced? | At checkpoints only, every 400 MB of WAL. Flushing frees memory without a sync | A sync per flush: about 110 flushes/s at 9 operations each is a third of the IOPS cap |
+| Slow partitions | Under 32 KiB, the data is copied into the checkpoint | A write and a sync each: 6,000 of them take 18 s at 333/s, and checkpoints are 5 s apart |
+| Where is the checkpoint? | Its own file; each log is captured at its own time, and versions decide what replays | Snapshots inside the WAL: 31 MB of producer state would delay commits, and a full WAL could not free itself |
+| Segment framing | Plain batches. Base offset and epoch are verified by continuity and by the epoch history | Checksummed extents: a partial repair cannot complete an extent, and repacked extents may not fit |
+| Last partial block of a run | Padding, 2 KiB per run on average | Rewriting it lets a torn write damage synced data; keeping it in memory pins the batch that straddles it |
+| Index | Fixed slots with a checksum each, never synced, not cached | A synced index doubles the syncs of a checkpoint |
+| Appending after a restart | A new segment | Beyond the checkpointed end, the old file and its index hold obsolete data |
+| Open files | Opened per operation | A cache saves one `open` per read or write of at least 16 KiB, and needs eviction and reference counts |
+| Producer rollback | An undo record of 40 bytes per uncommitted batch | A second table for committed state doubles the hash lookups per batch |
+
+The cost is that each byte is written twice. A segment is only a descriptor and a file of plain batches, so a later
+write-once path can write a large run to its segment and log just the descriptor.
+
+## Measurements
+
+Storage alone, one shard, the defaults for 4 GiB, skewed partitions, open loop; latency is from the intended append time to
+durable. The 32-core machine had a load average above 40 from other work, and its disk gave `dd` between 197 and 619 MB/s
+of synced writes, so these figures only show the order of magnitude. The CPU of the shard includes the generator.
+
+| Load | Result |
+|---|---|
+| 75,000 batches/s of 1 KB, 300 logs, three runs | p50 1.8 to 3.6 ms, p99 11 to 24 ms; shard 38 to 41% of a core, WAL 20 to 22%, background 18 to 20% |
+| Opening after those runs were killed | 2.1 to 2.3 s |
+| The same load with 4 KiB fetches over all 300 logs, three runs | 654, 701 and 39 MB/s of replay; p99 32, 19 and 170 ms. In the slow run a slow commit had throttled the reads |
+| 250 MB/s in 100 KB batches, `dd` at 619 MB/s | p99 9 ms |
+| The same, `dd` at 404 and 197 MB/s | Cannot keep up: degraded, appends refused, memory stays at the budget |
+| 75,000 batches/s over 6,000 logs, one run at load average 88 | p99 152 ms; opening after a kill took 7.7 s, because checkpoints lagged and replay had to flush |
+| 6,000 idle logs | 1.2% of a core |
+
+Disk bytes per stored byte were 2.0 to 2.1 once the WAL files existed, and up to 2.8 while they were being zero-filled.
+Netty's pooled allocator held up to 1.46 GB for a budget of 1.07 GB after a recovery.
+
+## What failed
+
+- **The WAL file count was in the checkpoint.** Deleting a file that was newer than the checkpoint looked like the end of the
+  WAL, and lost synced data under the old ID. The identity file now counts each file before its first use.
+- **The read limit oscillated.** It was 70% of the peak of the last two windows, so under continuous slow commits it
+  alternated between two rates and never fell. Each reduction now starts from the current limit.
+- **Repair needed the first batch of the corrupt range.** The cluster simulator found ranges that start below every
+  replica's log start, which stayed unreadable. The replica now adopts the peer's start offset and spans the gap with an
+  empty batch.
+- **Eight spare WAL files were too few.** At 250 MB/s from an empty directory, the writer found no free file 58 times in
+  13 s, because zero-filling alternated with 4 MiB flushes. The spare count now grows with the live count, and a file that
+  is urgently needed is written in one task: 0 to 3 times in 10 s.
+- **A WAL backlog counted as pressure to flush,** which takes bandwidth from the WAL. It no longer does. The noise of the
+  disk hid the effect of this change.
+- **A test reused its random seed across a restart,** two segments got the same ID, and one replaced the other in the list.
+  The list now checks that its segments are consecutive.
+
+## Can the crash test fail?
+
+Ten safety measures were removed in turn: the segment sync, the segment directory sync, `O_DSYNC`, the checkpoint sync,
+the checkpoint's directory sync, the WAL sync in recovery, the limit on the durable position after a truncation, deletion
+only after its WAL entry, the new segment after a restart, and the end of entry coalescing at a checkpoint capture. The 40
+default seeds caught the first nine. The last survived 600 seeds, because operations never fell between two tasks of one
+loop turn. The test now interleaves them, and catches it.
+
+## Not measured
+
+The scheduler's constants were tested only against a model of a capped volume. If thousands of partitions are all busy,
+each checkpoint syncs them all, which a volume with 3,000 IOPS cannot sustain.
