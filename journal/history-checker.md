@@ -37,7 +37,17 @@ others' traffic, and makes any foreign record a violation. The cost: a partition
 Assigning a record to a window by its send time alone misses the records in flight when a stall begins, which are the
 slowest. A record therefore counts in every window that overlaps its time in flight.
 
+## The generator's heap
+
+With ZGC's defaults on a 125 GiB machine, the heap grew to 15 GB between collections. Against Kafka with one replica, 150,000
+keyed messages/s fell to about 50,000 for tens of seconds and recovered right after each collection, while GC pauses stayed
+under 0.2 ms and there was no allocation stall. That points to page faults on new heap memory. With `SoftMaxHeapSize` at about
+1 GB, the same run held 150,000. Each side is one run on a machine that other work was loading, so this shows a direction
+only. `GeneratorHeap` now sets the option from the load.
+
 ## What failed
 
 - `losetup` printed a warning before the device name when the image size was not a multiple of 512, and the warning was
   taken as part of the name, so the device was left attached. Sizes are now rounded and only the last line is used.
+- A send that waited 9 s for metadata during a power loss of all nodes was blamed on the generator, because only waits for
+  buffer space counted as backpressure. Metadata waits now count too.

@@ -1,11 +1,15 @@
 package io.runflat.bench.command;
 
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** {@code runflat bench}: load, faults and history checking. */
 @Command(
         name = "bench",
         description = "Generate load, inject faults and check the history of any Kafka-protocol cluster.",
-        mixinStandardHelpOptions = true,
+        synopsisSubcommandLabel = "COMMAND",
         subcommands = {RunCommand.class, VerifyCommand.class, MergeCommand.class, CompareCommand.class})
-public final class BenchCommand {}
+public final class BenchCommand {
+    @Mixin
+    HelpOption help;
+}

@@ -19,9 +19,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description = "Start, inspect or stop a cluster on this machine.",
-        mixinStandardHelpOptions = true,
+        synopsisSubcommandLabel = "COMMAND",
         subcommands = {ClusterCommand.Start.class, ClusterCommand.Status.class, ClusterCommand.Stop.class})
 public final class ClusterCommand {
+    @Mixin
+    HelpOption help;
+
     static final class DirectoryOption {
         @Option(
                 names = "--dir",

@@ -5,8 +5,8 @@ import io.runflat.bench.report.Verdict;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Base of the commands: adds {@code --help} and prints an expected failure as a message with exit code 1. */
@@ -16,11 +16,8 @@ abstract class ConsoleCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Option(
-            names = {"-h", "--help"},
-            usageHelp = true,
-            description = "Show this help and exit.")
-    boolean isHelpRequested;
+    @Mixin
+    HelpOption help;
 
     /** Returns the exit code. */
     abstract int runCommand(PrintWriter out);

@@ -19,13 +19,13 @@ public final class DemoCommand extends ConsoleCommand {
     /** Below this core count, seven JVMs compiling at once would set the latency. */
     private static final int LARGE_MACHINE_CORE_COUNT = 8;
 
-    private static final int RATE_PER_CORE = 500;
-    private static final int MAX_RATE = 10_000;
+    private static final int RATE_PER_CORE = 250;
+    private static final int MAX_RATE = 5000;
 
     @Option(
             names = "--rate",
             paramLabel = "N",
-            description = "Messages per second (default: 500 per core, at most 10,000).")
+            description = "Messages per second (default: 250 per core, at most 5,000).")
     Optional<Integer> requestedRate = Optional.empty();
 
     @Option(names = "--dir", paramLabel = "D", description = "Where to create the cluster's temporary directory.")
@@ -38,7 +38,7 @@ public final class DemoCommand extends ConsoleCommand {
         int rate = requestedRate.orElse(Math.min(MAX_RATE, RATE_PER_CORE * coreCount));
         Scenario scenario = Scenario.parseArguments(
                 "--rate=" + rate,
-                "--partitions=" + (isSmallMachine ? 12 : 60),
+                "--partitions=" + (isSmallMachine ? 6 : 60),
                 "--producers=" + (isSmallMachine ? 1 : 4),
                 "--warm-up=10s",
                 "--duration=12s",

@@ -9,11 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param report absent if the run could not be completed
  */
-record ComparedRun(
-        String caseName,
-        String system,
-        int repetition,
-        @Nullable RunReport report) {
+record ComparedRun(String system, int repetition, @Nullable RunReport report) {
     @Nullable
     Measurements findMeasurements() {
         return report == null ? null : report.measurements();

@@ -38,8 +38,7 @@ public final class Comparison {
         for (int repetition = 1; repetition <= repetitionCount; repetition++) {
             for (Map.Entry<String, NodeLauncher> system : systems.entrySet()) {
                 String runName = caseName + "-" + system.getKey() + "-" + repetition;
-                runs.add(new ComparedRun(
-                        caseName, system.getKey(), repetition, runSystem(runName, system.getValue(), scenario)));
+                runs.add(new ComparedRun(system.getKey(), repetition, runSystem(runName, system.getValue(), scenario)));
                 sections.put(caseName, ComparisonTable.formatCase(caseName, runs));
                 LocalFiles.replaceFile(
                         outputDirectory.resolve(caseName + ".svg"), LatencyPlot.drawPlot(caseName, runs));

@@ -112,7 +112,7 @@ public final class Rig {
         }
         if (launcher instanceof RunflatLauncher) {
             options.nodeProperties.forEach(clusterOptions::setProperty);
-            options.jvmOptions.forEach(option -> clusterOptions.addJvmOption(Node::isBroker, option));
+            options.jvmOptions.forEach(option -> clusterOptions.addJvmOption(_ -> true, option));
         }
         return clusterOptions;
     }

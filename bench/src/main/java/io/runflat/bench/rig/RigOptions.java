@@ -35,7 +35,7 @@ public final class RigOptions {
     @Option(names = "--node-property", paramLabel = "KEY=VALUE", description = "Extra property for every Runflat node.")
     Map<String, String> nodeProperties = new LinkedHashMap<>();
 
-    @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Extra JVM option for every Runflat broker.")
+    @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Extra JVM option for every Runflat node.")
     List<String> jvmOptions = new ArrayList<>();
 
     @Option(

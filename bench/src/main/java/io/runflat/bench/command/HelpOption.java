@@ -1,0 +1,12 @@
+package io.runflat.bench.command;
+
+import picocli.CommandLine.Option;
+
+/** {@code --help} without picocli's {@code --version}, which only the top-level command has. */
+final class HelpOption {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help and exit.")
+    boolean isHelpRequested;
+}
