@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Elects a leader for a partition that has no available ISR member, from the log positions that its replicas report.
  *
  * <p>A committed record is durable on k of the n replicas that were ever admitted. Any n - k + 1 intact answers thus
- * include one that holds it, and so does the highest position. With fewer, only an operator can force an election. The
+ * include one that holds it, and so does the highest of them. With fewer, only an operator can force an election. The
  * wait for the remaining answers covers a rollback too recent for the witness to show.
  */
 final class RecoveryElections {
@@ -120,7 +120,7 @@ final class RecoveryElections {
             return false;
         }
         CodeProbes.recordHit(isComplete ? "controller.recovery_with_all_answers" : "controller.recovery_after_wait");
-        partitions.writeChange(partitionId, createElection(partition, Collections.max(candidates, CANDIDATE_ORDER)));
+        partitions.writeChange(partitionId, createElection(partition, chooseWinner(partition, candidates)));
         return true;
     }
 
@@ -139,6 +139,16 @@ final class RecoveryElections {
             }
         }
         return candidates;
+    }
+
+    /**
+     * With enough intact answers, only an intact replica wins. Any other may hold its log in memory alone, or may have
+     * deleted it since it answered, and the election would record its directory as a durable copy.
+     */
+    private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
+        boolean hasQuorum = countIntact(candidates) >= getRequiredIntactCount(partition);
+        return Collections.max(
+                candidates.stream().filter(candidate -> candidate.intact() || !hasQuorum).toList(), CANDIDATE_ORDER);
     }
 
     private static long countIntact(List<Candidate> candidates) {
@@ -176,7 +186,7 @@ final class RecoveryElections {
                     "None of the replicas " + partition.replicas() + " has reported its position");
             return new ElectLeadersRequest.Result(refusal, PartitionInfo.NO_BROKER, false, positions);
         }
-        Candidate winner = Collections.max(candidates, CANDIDATE_ORDER);
+        Candidate winner = chooseWinner(partition, candidates);
         boolean mayLoseRecords = countIntact(candidates) < getRequiredIntactCount(partition);
         String message = describeLoss(partition, winner, mayLoseRecords, countIntact(candidates));
         if (!dryRun) {

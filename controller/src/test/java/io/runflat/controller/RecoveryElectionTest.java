@@ -2,6 +2,7 @@ package io.runflat.controller;
 
 import static io.runflat.controller.ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
@@ -10,6 +11,9 @@ import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.metadata.PartitionInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.runflat.common.DirectoryId;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import org.junit.jupiter.api.Test;
 
 class RecoveryElectionTest {
@@ -61,6 +65,40 @@ class RecoveryElectionTest {
 
         cluster.reportPosition(partitionId, 3, 0, 9);
         assertThat(getPartition().leader()).isEqualTo(3);
+    }
+
+    /** Its position may be in memory only, so recording its directory would count an empty disk as a copy. */
+    @Test
+    void doesNotElectWipedReplicaWithHighestPosition() {
+        DirectoryId recordedId = getPartition().getDirectoryId(2);
+        restartAllBrokers();
+        cluster.restartBroker(2, cluster.createDirectory());
+        cluster.reportPosition(partitionId, 1, 0, 5);
+        cluster.reportPosition(partitionId, 2, 0, 6);
+        assertThat(cluster.sendExpectingNoChange(createForcedElection(true)).results())
+                .extracting(ElectLeadersRequest.Result::leader, ElectLeadersRequest.Result::mayLoseRecords)
+                .containsExactly(tuple(2, true));
+
+        cluster.reportPosition(partitionId, 3, 0, 4);
+
+        assertThat(getPartition().leader()).isEqualTo(1);
+        assertThat(getPartition().getDirectoryId(2)).isEqualTo(recordedId);
+    }
+
+    /** Broker 3 deletes its log when the cancellation removes it, and neither epoch in its answer changes. */
+    @Test
+    void doesNotElectReplicaThatWasRemovedAndAddedAfterItsAnswer() {
+        PartitionId movedId = cluster.createPartition("moved", 1, 2);
+        reassignPartition(movedId, List.of(2, 3));
+        List.of(1, 2).forEach(cluster::restartBroker);
+        cluster.reportPosition(movedId, 3, 0, 6);
+        reassignPartition(movedId, null);
+        reassignPartition(movedId, List.of(2, 3));
+
+        cluster.reportPosition(movedId, 1, 0, 5);
+        cluster.reportPosition(movedId, 2, 0, 4);
+
+        assertThat(cluster.getPartition(movedId).leader()).isEqualTo(1);
     }
 
     @Test
@@ -124,6 +162,12 @@ class RecoveryElectionTest {
         ElectLeadersRequest.Target target =
                 new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());
         return new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), dryRun);
+    }
+
+    private void reassignPartition(PartitionId id, @Nullable List<Integer> targetReplicas) {
+        cluster.send(new AlterReassignmentsRequest(
+                List.of(new AlterReassignmentsRequest.Reassignment(id, targetReplicas)), true));
+        assertThat(cluster.getPartition(id).replicas().contains(3)).isEqualTo(targetReplicas != null);
     }
 
     private void restartAllBrokers() {
