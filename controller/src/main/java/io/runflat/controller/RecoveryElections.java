@@ -148,7 +148,10 @@ final class RecoveryElections {
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
         boolean hasQuorum = countIntact(candidates) >= getRequiredIntactCount(partition);
         return Collections.max(
-                candidates.stream().filter(candidate -> candidate.intact() || !hasQuorum).toList(), CANDIDATE_ORDER);
+                candidates.stream()
+                        .filter(candidate -> candidate.intact() || !hasQuorum)
+                        .toList(),
+                CANDIDATE_ORDER);
     }
 
     private static long countIntact(List<Candidate> candidates) {

@@ -4,16 +4,16 @@ import static io.runflat.controller.ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.metadata.PartitionInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.runflat.common.DirectoryId;
-import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import org.junit.jupiter.api.Test;
 
 class RecoveryElectionTest {

@@ -1,0 +1,237 @@
+/*
+ * The controller. It may suspect any broker at any time, which covers fencing, shutdown, handover, preferred
+ * elections, degraded, full and failed disks, and a leader's proposal to remove a follower.
+ */
+
+#define IS_RECOVERING (metadata.leader == NO_BROKER)
+#define CAN_ELECT (metadata.epoch + 1 < MAX_LEADERS)
+
+#ifdef NO_ADMITTED_COUNT
+#define RECOVERY_N SIZE(original_replicas)
+#else
+#define RECOVERY_N SIZE(admitted)
+#endif
+#ifdef NO_RECOVERY_QUORUM
+#define RECOVERY_QUORUM (RECOVERY_N - recovery_k)
+#else
+#define RECOVERY_QUORUM (RECOVERY_N - recovery_k + 1)
+#endif
+
+/* Whether the answers of `voters` end a recovery election. The timeout may expire at any time. */
+#ifdef WAIT_FOR_ALL_ANSWERS
+#define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM && CONTAINS(voters, admitted))
+#else
+#define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM)
+#endif
+
+#if defined(NO_INTACT_WINNER)
+#define CANDIDATES admitted
+#elif defined(NO_ADMITTED_WINNER)
+#define CANDIDATES (intact | metadata.replicas & ~admitted)
+#else
+#define CANDIDATES intact
+#endif
+
+inline discard_proposal() {
+    proposal = 0;
+    proposed_isr = 0
+}
+
+/* PartitionControl.writeChange: derives both values of k and raises the partition epoch. */
+inline write_change() {
+    metadata.k = MIN(configured_k, SIZE(original_replicas));
+    if
+    :: metadata.targets != 0 -> metadata.k = MIN(metadata.k, SIZE(metadata.targets))
+    :: else
+    fi;
+#ifdef NO_RECOVERY_K
+    recovery_k = metadata.k;
+#else
+    recovery_k = (IS_RECOVERING -> recovery_k : MIN(recovery_k, metadata.k));
+#endif
+    printf("controller writes epoch %d, leader %d, ISR %d, replicas %d, targets %d, k %d, recovery k %d\n",
+        metadata.epoch, metadata.leader, metadata.isr, metadata.replicas, metadata.targets, metadata.k, recovery_k);
+    up_to_date = 0;
+#ifndef DELAYED_IMAGES
+    /* A follower whose role stays only reports again. It does so at once, which enables more and saves states. */
+    FOR_EACH_BROKER(i) {
+        up_to_date = up_to_date | (HAS(subscribed & metadata.replicas, i) && !IS_RECOVERING &&
+            image[i].epoch == metadata.epoch -> BIT(i) : 0)
+    }
+#endif
+#ifndef NO_REPORT_EPOCH_CHECK
+    current_reports = up_to_date;
+#endif
+#ifndef NO_PARTITION_EPOCH_CHECK
+    discard_proposal()
+#endif
+}
+
+inline set_leader(new_leader) {
+    metadata.leader = new_leader;
+    metadata.epoch = metadata.epoch + (IS_RECOVERING -> 0 : 1);
+    answered = 0;
+    current_reports = 0;
+    discard_proposal();
+    FOR_EACH_BROKER(i) {
+        answer[i] = 0;
+        admission_target[i] = 0
+    }
+}
+
+inline set_replicas(new_replicas) {
+    metadata.replicas = new_replicas;
+    metadata.isr = metadata.isr & metadata.replicas;
+    admitted = admitted & metadata.replicas;
+    intact = intact & metadata.replicas
+}
+
+/* A leader that left the ISR is replaced in two steps: no leader, then any election. */
+inline check_leader() {
+    if
+    :: !IS_RECOVERING && !HAS(metadata.isr, metadata.leader) -> set_leader(NO_BROKER)
+    :: else
+    fi
+}
+
+/* BrokerRegistrations. A new broker epoch voids the broker's reports, its admission and its answer. */
+inline register_broker(broker) {
+#ifndef NO_BROKER_EPOCH_CHECK
+    current_reports = current_reports & ~BIT(broker);
+    if
+    :: proposal == ADMIT && HAS(proposed_isr & ~metadata.isr, broker) -> discard_proposal()
+    :: else
+    fi;
+#endif
+#ifndef NO_ANSWER_EPOCH_CHECK
+    answered = answered & ~BIT(broker);
+    answer[broker] = 0;
+#endif
+#ifdef NO_RESTART_REMOVAL
+    if
+    :: metadata.leader == broker -> set_leader(NO_BROKER); write_change()
+    :: else
+    fi
+#else
+    if
+    :: HAS(metadata.isr, broker) ->
+        metadata.isr = metadata.isr & ~BIT(broker);
+        check_leader();
+        write_change()
+    :: else
+    fi
+#endif
+}
+
+/* IsrProposals. */
+inline accept_proposal() {
+    printf("controller accepts %e\n", proposal);
+    if
+    :: proposal == ADMIT ->
+        admitted = admitted | proposed_isr;
+        intact = intact | proposed_isr & ~metadata.isr;
+        metadata.isr = proposed_isr
+    :: proposal == CONFIRM_K -> recovery_k = metadata.k
+    :: proposal == COMPLETE_REASSIGNMENT ->
+        set_replicas(metadata.targets);
+        original_replicas = metadata.targets;
+        metadata.targets = 0;
+        check_leader()
+    fi;
+    discard_proposal();
+    write_change()
+}
+
+/* Reassignments. A cancellation is a reassignment to the original replicas. */
+inline reassign(new_targets) {
+    d_step {
+        reassignment_count < MAX_REASSIGNMENTS &&
+            new_targets != (metadata.targets != 0 -> metadata.targets : metadata.replicas) ->
+        reassignment_count++;
+#ifdef NO_CANCELLATION_WAIT
+        if
+        :: new_targets == original_replicas -> set_replicas(new_targets); check_leader()
+        :: else
+        fi;
+#endif
+        set_replicas(admitted | new_targets);
+        if
+        :: admitted == new_targets -> metadata.targets = 0; original_replicas = new_targets
+        :: else -> metadata.targets = new_targets
+        fi;
+        write_change()
+    }
+}
+
+inline change_k(new_k) {
+    d_step {
+        k_change_count < MAX_K_CHANGES && configured_k != new_k ->
+        k_change_count++;
+        configured_k = new_k;
+        write_change()
+    }
+}
+
+proctype Controller() {
+end:
+    do
+    :: d_step { proposal != 0 -> accept_proposal() }
+
+    /* No ISR member seems available, so a recovery election starts. The ISR stays. */
+    :: d_step { !IS_RECOVERING && CAN_ELECT -> set_leader(NO_BROKER); write_change() }
+
+    /* The empty proposal that follows a refusal, or a change of the handover target. */
+    :: d_step { !IS_RECOVERING && (proposal != 0 || pending_admission[metadata.leader] != 0) -> write_change() }
+
+#if MAX_K_CHANGES > 0
+    :: change_k(1)
+    :: change_k(2)
+    :: change_k(3)
+#endif
+#if MAX_REASSIGNMENTS > 0
+    :: reassign(INITIAL_REPLICAS)
+    :: reassign(TARGET_REPLICAS)
+#endif
+#ifdef DELAYED_IMAGES
+    :: d_step {
+        delayed_image_receivers == 0 && up_to_date != BIT(BROKER_COUNT) - 1 ->
+        copy_image(metadata, delayed_image);
+        delayed_image_receivers = BIT(BROKER_COUNT) - 1 & ~up_to_date
+    }
+#endif
+    od
+}
+
+/* The answers of a recovery election that `broker` wins: all that are not higher, and those that cannot win. */
+#define IS_OUTVOTED(voter, broker) (answer[voter % BROKER_COUNT] <= answer[broker] || !HAS(CANDIDATES, voter))
+#define VOTERS(broker) (answered & metadata.replicas & \
+    (IS_OUTVOTED(0, broker) | IS_OUTVOTED(1, broker) << 1 | IS_OUTVOTED(2, broker) << 2 | IS_OUTVOTED(3, broker) << 3))
+
+/* The controller's decisions about one broker. */
+proctype ControllerDecisions(byte broker) {
+end:
+    do
+    /* LeadershipPolicy: any ISR member can lead, also one that returns during a recovery election. */
+    :: d_step {
+        CAN_ELECT && HAS(metadata.isr, broker) && metadata.leader != broker ->
+        set_leader(broker);
+        write_change()
+    }
+
+    :: d_step {
+        !IS_RECOVERING && HAS(metadata.isr, broker) && metadata.leader != broker && SIZE(metadata.isr) > metadata.k ->
+        metadata.isr = metadata.isr & ~BIT(broker);
+        write_change()
+    }
+
+    /* RecoveryElections: the highest intact position leads. */
+    :: d_step {
+        IS_RECOVERING && CAN_ELECT && HAS(answered & CANDIDATES, broker) && IS_QUORUM(VOTERS(broker)) ->
+        admitted = admitted | BIT(broker);
+        intact = intact | BIT(broker);
+        metadata.isr = BIT(broker);
+        set_leader(broker);
+        write_change()
+    }
+    od
+}

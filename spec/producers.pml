@@ -1,0 +1,209 @@
+/*
+ * What clients see across elections: an idempotent producer's retries, and the latest offset
+ * (Leader.append, ProducerTable, Leader.isMarkerCommitted).
+ *
+ * It assumes what partition.pml and reconciliation.pml check: every leader has all committed records, and a follower
+ * truncates to the prefix that it shares with the leader. Any batch may arrive at any time and any number of times.
+ */
+
+#ifndef BROKER_COUNT
+#define BROKER_COUNT 2
+#endif
+#ifndef MAX_LEADERS
+#define MAX_LEADERS 3
+#endif
+#ifndef MAX_OFFSETS
+#define MAX_OFFSETS 4
+#endif
+#define BATCH_COUNT 3
+#define RING_SIZE 2 /* Five in the product; smaller than BATCH_COUNT, so that a batch can leave the ring. */
+#define OTHER_PRODUCER BATCH_COUNT
+
+#include "logs.h"
+
+typedef Replica {
+    byte sequence[MAX_OFFSETS]; /* By offset, also below the start offset for the assertions. */
+    byte epoch[MAX_OFFSETS];
+    byte start_offset;
+    byte end_offset;
+    byte high_watermark;
+    byte next_sequence;            /* The producer history. */
+    byte batch_offset[BATCH_COUNT]
+}
+
+Replica replica[BROKER_COUNT];
+byte leader, leader_epoch, marker_offset;
+byte following;
+bool marker_committed;
+byte committed_offset; /* The highest high watermark so far. */
+
+hidden byte i, count;
+
+#define SELF replica[self]
+#define LEADER replica[leader]
+#define MATCHES_LEADER(offset) \
+    (offset < SELF.end_offset && offset < LEADER.end_offset && SELF.epoch[offset] == LEADER.epoch[offset])
+
+/* ProducerTable.recordBatch ignores a batch that a snapshot has already covered. */
+inline record_batch(batch) {
+    if
+    :: batch != OTHER_PRODUCER &&
+            (SELF.next_sequence == 0 || SELF.end_offset > SELF.batch_offset[SELF.next_sequence - 1]) ->
+        SELF.batch_offset[batch] = SELF.end_offset;
+        SELF.next_sequence = batch + 1
+    :: else
+    fi
+}
+
+inline append_batch(batch, batch_epoch) {
+#ifdef NO_FOLLOWER_HISTORY
+    if
+    :: self == leader -> record_batch(batch)
+    :: else
+    fi;
+#else
+    record_batch(batch);
+#endif
+    SELF.sequence[SELF.end_offset] = batch;
+    SELF.epoch[SELF.end_offset] = batch_epoch;
+    SELF.end_offset++
+}
+
+/* P3: an acknowledgment names the committed offset of its batch. */
+inline check_acknowledgment(batch, offset) {
+    assert(offset < committed_offset && SELF.sequence[offset] == batch)
+}
+
+inline produce_batch(batch) {
+    d_step {
+        self == leader ->
+        if
+        :: batch < SELF.next_sequence && batch + RING_SIZE >= SELF.next_sequence ->
+            assert(SELF.batch_offset[batch] < SELF.end_offset && SELF.sequence[SELF.batch_offset[batch]] == batch);
+#ifndef NO_DUPLICATE_WAIT
+            if
+            :: SELF.batch_offset[batch] < SELF.high_watermark -> check_acknowledgment(batch, SELF.batch_offset[batch])
+            :: else /* It completes like the original, when the high watermark passes it. */
+            fi
+#else
+            check_acknowledgment(batch, SELF.batch_offset[batch])
+#endif
+#ifdef NO_SEQUENCE_CHECK
+        :: batch >= SELF.next_sequence && SELF.end_offset < MAX_OFFSETS -> append_batch(batch, leader_epoch)
+#else
+        :: batch == SELF.next_sequence && SELF.end_offset < MAX_OFFSETS -> append_batch(batch, leader_epoch)
+#endif
+        :: else /* A refusal changes nothing. */
+        fi
+    }
+}
+
+/* P3: the committed batches of the producer are 0, 1, 2, ... */
+inline check_sequences() {
+    count = 0;
+    for (i : 0 .. SELF.high_watermark - 1) {
+        if
+        :: SELF.sequence[i] != OTHER_PRODUCER -> assert(SELF.sequence[i] == count); count++
+        :: else
+        fi
+    }
+    skip
+}
+
+inline remove_last_batch() {
+    SELF.end_offset--;
+#ifndef NO_HISTORY_ROLLBACK
+    if
+    :: SELF.sequence[SELF.end_offset] != OTHER_PRODUCER ->
+        SELF.next_sequence = SELF.sequence[SELF.end_offset];
+        SELF.batch_offset[SELF.next_sequence] = 0
+    :: else
+    fi;
+#endif
+    SELF.sequence[SELF.end_offset] = 0;
+    SELF.epoch[SELF.end_offset] = 0
+}
+
+/* The snapshot has the producer history as of the leader's high watermark, so it is ahead of the follower's log. */
+inline install_snapshot() {
+    SELF.start_offset = LEADER.start_offset;
+    SELF.end_offset = LEADER.start_offset;
+    SELF.high_watermark = LEADER.start_offset;
+    for (i : 0 .. LEADER.start_offset - 1) {
+        SELF.sequence[i] = LEADER.sequence[i];
+        SELF.epoch[i] = LEADER.epoch[i]
+    }
+    SELF.next_sequence = 0;
+    for (i : 0 .. BATCH_COUNT - 1) {
+        SELF.batch_offset[i] = 0;
+#ifndef NO_SNAPSHOT_PRODUCERS
+        if
+        :: i < LEADER.next_sequence && LEADER.batch_offset[i] < LEADER.high_watermark ->
+            SELF.batch_offset[i] = LEADER.batch_offset[i];
+            SELF.next_sequence = i + 1
+        :: else
+        fi
+#endif
+    }
+    skip
+}
+
+proctype Broker(byte self) {
+end:
+    do
+    :: d_step {
+        leader_epoch + 1 < MAX_LEADERS && (committed_offset == 0 || MATCHES_LEADER(committed_offset - 1)) ->
+        leader_epoch++;
+        leader = self;
+        marker_offset = SELF.end_offset;
+        marker_committed = false;
+        following = 0
+    }
+
+    :: produce_batch(0)
+    :: produce_batch(1)
+    :: produce_batch(2)
+    :: d_step { self == leader && SELF.end_offset < MAX_OFFSETS -> append_batch(OTHER_PRODUCER, leader_epoch) }
+    :: d_step {
+        self == leader && (!marker_committed || SELF.high_watermark < SELF.end_offset) ->
+        SELF.high_watermark = (marker_committed -> SELF.high_watermark + 1 : marker_offset);
+        marker_committed = true;
+        committed_offset = SELF.high_watermark;
+        check_sequences()
+    }
+
+    /* A latest-offset query never returns less than a client has seen. */
+#ifdef NO_MARKER_WAIT
+    :: d_step { self == leader -> assert(SELF.high_watermark >= committed_offset) }
+#else
+    :: d_step { self == leader && marker_committed -> assert(SELF.high_watermark >= committed_offset) }
+#endif
+
+    :: d_step { SELF.start_offset < SELF.high_watermark -> SELF.start_offset++ }
+
+    :: d_step {
+        self != leader && !HAS(following, self) ->
+        do
+        :: SELF.end_offset > 0 && !MATCHES_LEADER(SELF.end_offset - 1) -> remove_last_batch()
+        :: else -> break
+        od;
+        following = following | BIT(self)
+    }
+    :: d_step { HAS(following, self) && SELF.end_offset < LEADER.start_offset -> install_snapshot() }
+    :: d_step {
+        HAS(following, self) && SELF.end_offset >= LEADER.start_offset && SELF.end_offset < LEADER.end_offset ->
+        append_batch(LEADER.sequence[SELF.end_offset], LEADER.epoch[SELF.end_offset])
+    }
+    :: d_step {
+        HAS(following, self) && SELF.high_watermark < MIN(LEADER.high_watermark, SELF.end_offset) ->
+        SELF.high_watermark++
+    }
+    od
+}
+
+init {
+    byte broker;
+    atomic {
+        FOR_EACH_BROKER(broker) { run Broker(broker) }
+    }
+}

@@ -1,0 +1,96 @@
+/* The bounds and the state of partition.pml. README.md explains the abstractions. */
+
+#ifndef BROKER_COUNT
+#define BROKER_COUNT 3
+#endif
+#ifndef INITIAL_REPLICAS
+#define INITIAL_REPLICAS 7 /* A set of brokers is a bit mask. */
+#endif
+#ifndef INITIAL_K
+#define INITIAL_K 2
+#endif
+#ifndef MAX_LEADERS
+#define MAX_LEADERS 2 /* Leader epochs that have a leader; at most 4. */
+#endif
+#ifndef MAX_RECORDS
+#define MAX_RECORDS 1 /* In total; each leader appends at most one. */
+#endif
+#ifndef MAX_RESTARTS
+#define MAX_RESTARTS 1
+#endif
+#ifndef MAX_DISK_FAULTS
+#define MAX_DISK_FAULTS 0 /* Each comes with a restart. */
+#endif
+#ifndef MAX_REASSIGNMENTS
+#define MAX_REASSIGNMENTS 0 /* Requests that start, replace or cancel one. */
+#endif
+#ifndef MAX_K_CHANGES
+#define MAX_K_CHANGES 0
+#endif
+
+#include "logs.h"
+
+#define NO_BROKER BROKER_COUNT
+
+/* The part of PartitionInfo that brokers act on. A recovery election has the previous epoch and no leader. */
+typedef Image {
+    byte epoch;
+    byte leader;
+    byte replicas;
+    byte targets;
+    byte isr;
+    byte k
+}
+
+/* The controller. */
+Image metadata;
+byte recovery_k;
+byte configured_k = INITIAL_K;
+byte original_replicas = INITIAL_REPLICAS; /* The replicas before the current reassignment. */
+byte admitted = INITIAL_REPLICAS;          /* The replicas that have a recorded directory ID. */
+byte intact = INITIAL_REPLICAS;            /* Those that still use that directory. */
+byte answered;                             /* The replicas that have answered the current recovery election. */
+byte answer[BROKER_COUNT];
+
+/* The brokers. */
+Image image[BROKER_COUNT];
+byte log[BROKER_COUNT];
+byte disk[BROKER_COUNT];
+byte subscribed;                      /* The followers with a stream from the leader in their image. */
+byte pending_admission[BROKER_COUNT]; /* By leader: the follower in its open proposal. */
+
+/* ReplicaProgress, by leader and follower. It outlives the follower's process. */
+#define PAIR(leader, follower) ((leader) * BROKER_COUNT + (follower))
+byte received[BROKER_COUNT * BROKER_COUNT];
+byte durable[BROKER_COUNT * BROKER_COUNT];
+byte admission_target[BROKER_COUNT]; /* By follower, at the controller's leader. */
+
+/* Partition and broker epochs are only compared for equality, so sets replace the counters. */
+byte up_to_date;      /* The brokers that have applied the current partition epoch. */
+byte current_reports; /* The followers whose last report has the current partition epoch and broker epoch. */
+
+/* The proposal in the network, until an epoch in it is outdated. It may be delivered at any time, or never. */
+mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K };
+mtype proposal;
+byte proposed_isr;
+
+/* An outdated image in the network, and the brokers for which it is still news. */
+Image delayed_image;
+byte delayed_image_receivers;
+
+/* The records that a producer or a consumer may have seen as committed. */
+byte acknowledged;
+
+byte record_count, restart_count, disk_fault_count, reassignment_count, k_change_count;
+
+/* Temporaries, which are dead outside a d_step. */
+hidden byte i, j, voters;
+
+inline copy_image(from, to) {
+    to.epoch = from.epoch;
+    to.leader = from.leader;
+    to.replicas = from.replicas;
+    to.targets = from.targets;
+    to.isr = from.isr;
+    to.k = from.k
+}
