@@ -3,14 +3,18 @@ package io.runflat.controller;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.AlterCredentialsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest;
+import io.runflat.controller.protocol.AlterQuotasRequest;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.CreateAclsRequest;
 import io.runflat.controller.protocol.CreatePartitionsRequest;
 import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteAclsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.DescribeQuorumRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest;
@@ -48,6 +52,7 @@ final class ActiveController {
     private final Reassignments reassignments;
     private final TopicControl topics;
     private final TopicConfigControl topicConfigs;
+    private final SecurityControl security;
     private @Nullable ScheduledTask tickTask;
     private long lastTickMs;
 
@@ -72,6 +77,7 @@ final class ActiveController {
         this.reassignments = new Reassignments(state, partitions);
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
+        this.security = new SecurityControl(writer);
     }
 
     void start() {
@@ -142,6 +148,10 @@ final class ActiveController {
                 brokers.requireWrittenVersionForUnfencing();
             }
             case AlterTopicConfigsRequest request -> serveAdmin(request, topicConfigs::alterConfigs, responder);
+            case CreateAclsRequest request -> serveAdmin(request, security::createAcls, responder);
+            case DeleteAclsRequest request -> serveAdmin(request, security::deleteAcls, responder);
+            case AlterCredentialsRequest request -> serveAdmin(request, security::alterCredentials, responder);
+            case AlterQuotasRequest request -> serveAdmin(request, security::alterQuotas, responder);
             case AlterReassignmentsRequest request -> serveAdmin(request, reassignments::alterReassignments, responder);
             case ElectLeadersRequest request ->
                 serveAdmin(

@@ -2,6 +2,7 @@ package io.runflat.metadata;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.metadata.security.SecurityImage;
 import java.util.Collections;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,20 @@ public record ClusterImage(
         long version,
         SortedMap<Integer, BrokerInfo> brokers,
         SortedMap<TopicId, TopicInfo> topics,
-        SortedMap<String, TopicInfo> topicsByName) {
+        SortedMap<String, TopicInfo> topicsByName,
+        SecurityImage security) {
     public static final ClusterImage EMPTY = new ClusterImage(
             0, 0, Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap());
+
+    /** Creates an image without ACLs, credentials and quotas. */
+    public ClusterImage(
+            long formationId,
+            long version,
+            SortedMap<Integer, BrokerInfo> brokers,
+            SortedMap<TopicId, TopicInfo> topics,
+            SortedMap<String, TopicInfo> topicsByName) {
+        this(formationId, version, brokers, topics, topicsByName, SecurityImage.EMPTY);
+    }
 
     public @Nullable PartitionInfo findPartition(PartitionId partitionId) {
         TopicInfo topic = topics.get(partitionId.topicId());

@@ -3,7 +3,11 @@ package io.runflat.metadata;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.common.codec.WireTag;
+import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.QuotaKey;
+import io.runflat.metadata.security.ScramCredential;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One change of the metadata. A record carries the whole new value, so applying it involves no decision, and a snapshot
@@ -41,4 +45,18 @@ public sealed interface MetadataRecord {
     /** The lowest producer ID that was never allocated. */
     @WireTag(7)
     record NextProducerId(long producerId) implements MetadataRecord {}
+
+    @WireTag(20)
+    record AclAddition(Acl acl) implements MetadataRecord {}
+
+    @WireTag(21)
+    record AclRemoval(Acl acl) implements MetadataRecord {}
+
+    /** Adds or replaces a credential, or removes it if {@code credential} is null. */
+    @WireTag(22)
+    record Credential(ScramCredential.Key key, @Nullable ScramCredential credential) implements MetadataRecord {}
+
+    /** Adds or replaces a quota, or removes it if {@code bytesPerSecond} is null. */
+    @WireTag(23)
+    record Quota(QuotaKey key, @Nullable Long bytesPerSecond) implements MetadataRecord {}
 }

@@ -2,6 +2,7 @@ package io.runflat.metadata;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.metadata.security.SecurityState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +24,7 @@ public final class MetadataState {
     private final SortedMap<Integer, MetadataRecord.Broker> brokers = new TreeMap<>();
     private final SortedMap<TopicId, TopicState> topics = new TreeMap<>();
     private final Map<String, TopicState> topicsByName = new HashMap<>();
+    private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
     private int partitionCount;
     private int initialLeaderEpoch;
@@ -46,6 +48,10 @@ public final class MetadataState {
             case MetadataRecord.TopicRemoval removal -> removeTopic(removal.id());
             case MetadataRecord.InitialLeaderEpoch epoch -> initialLeaderEpoch = epoch.leaderEpoch();
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
+            case MetadataRecord.AclAddition addition -> security.addAcl(addition.acl());
+            case MetadataRecord.AclRemoval removal -> security.removeAcl(removal.acl());
+            case MetadataRecord.Credential change -> security.setCredential(change.key(), change.credential());
+            case MetadataRecord.Quota change -> security.setQuota(change.key(), change.bytesPerSecond());
         }
     }
 
@@ -85,6 +91,7 @@ public final class MetadataState {
         records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         records.add(new MetadataRecord.NextProducerId(nextProducerId));
         records.addAll(brokers.values());
+        records.addAll(security.createRecords());
         for (TopicState topic : topics.values()) {
             records.add(new MetadataRecord.Topic(topic.getId(), topic.getName(), topic.getConfig()));
         }
@@ -108,7 +115,8 @@ public final class MetadataState {
                 version,
                 Collections.unmodifiableSortedMap(brokerInfos),
                 Collections.unmodifiableSortedMap(byId),
-                Collections.unmodifiableSortedMap(byName));
+                Collections.unmodifiableSortedMap(byName),
+                security.createImage());
         return lastImage;
     }
 
@@ -133,6 +141,10 @@ public final class MetadataState {
 
     public String getClusterId() {
         return formation.clusterId();
+    }
+
+    public SecurityState getSecurity() {
+        return security;
     }
 
     public int getInitialLeaderEpoch() {

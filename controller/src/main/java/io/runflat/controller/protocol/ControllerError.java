@@ -34,5 +34,6 @@ public enum ControllerError {
     INCONSISTENT_CLUSTER_ID,
     DUPLICATE_BROKER_REGISTRATION,
     /** A directory of the registering broker is below its witness and must get a new ID. */
-    DIRECTORY_ROLLED_BACK
+    DIRECTORY_ROLLED_BACK,
+    RESOURCE_NOT_FOUND
 }

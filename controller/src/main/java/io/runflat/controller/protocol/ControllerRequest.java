@@ -3,11 +3,15 @@ package io.runflat.controller.protocol;
 /** A request whose response is a record of type {@code R}. */
 public sealed interface ControllerRequest<R>
         permits AllocateProducerIdsRequest,
+                AlterCredentialsRequest,
                 AlterPartitionsRequest,
+                AlterQuotasRequest,
                 AlterReassignmentsRequest,
                 AlterTopicConfigsRequest,
+                CreateAclsRequest,
                 CreatePartitionsRequest,
                 CreateTopicsRequest,
+                DeleteAclsRequest,
                 DeleteTopicsRequest,
                 DescribeQuorumRequest,
                 ElectLeadersRequest,

@@ -6,10 +6,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.runflat.common.ScheduledTask;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
+import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -43,7 +45,12 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
         connection.setCloseAction(this::cancelAttempt);
     }
 
-    void connect(InetSocketAddress address, Handshake handshake, ByteBufAllocator allocator) {
+    /** {@code tlsInitializer} adds the TLS handler, if any. */
+    void connect(
+            InetSocketAddress address,
+            Handshake handshake,
+            ByteBufAllocator allocator,
+            Consumer<Channel> tlsInitializer) {
         if (connection.isClosed()) {
             return;
         }
@@ -61,6 +68,7 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
         channel = newChannel;
         SocketListener.configureSocket(newChannel, allocator);
         newChannel.config().setConnectTimeoutMillis(0);
+        tlsInitializer.accept(newChannel);
         newChannel.pipeline().addLast(decoder, this);
         loop.getNettyLoop().register(newChannel);
         newChannel.connect(address).addListener(result -> {
@@ -94,13 +102,23 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent completion && !completion.isSuccess()) {
+            exceptionCaught(context, completion.cause());
+        }
+    }
+
+    @Override
     public void channelInactive(ChannelHandlerContext context) {
         connection.failConnection(CloseCause.RESET);
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (error instanceof IOException) {
+        String problem = TlsErrors.findDescription(error);
+        if (problem != null) {
+            failAttempt("TLS failed: " + problem, CloseCause.FAILED);
+        } else if (error instanceof IOException) {
             connection.failConnection(CloseCause.RESET);
         } else {
             failAttempt("it does not answer in Runflat's internal protocol", CloseCause.FAILED);
@@ -108,7 +126,9 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void failAttempt(String problem, CloseCause cause) {
-        problemReporter.accept(problem);
+        if (!connection.isClosed()) {
+            problemReporter.accept(problem);
+        }
         connection.failConnection(cause);
     }
 

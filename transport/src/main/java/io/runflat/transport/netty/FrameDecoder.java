@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
 import io.runflat.common.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        context.channel().config().setRecvByteBufAllocator(new ReceiveAllocator());
+        boolean isEncrypted = context.pipeline().get(SslHandler.class) != null;
+        context.channel().config().setRecvByteBufAllocator(new ReceiveAllocator(isEncrypted));
     }
 
     @Override
@@ -116,8 +118,12 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     }
 
     private final class ReceiveAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
-        ReceiveAllocator() {
+        /** Ciphertext must not be read into the incomplete frame. */
+        private final boolean isEncrypted;
+
+        ReceiveAllocator(boolean isEncrypted) {
             super(MAX_READS_PER_EVENT);
+            this.isEncrypted = isEncrypted;
         }
 
         @Override
@@ -130,7 +136,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
                 @Override
                 public ByteBuf allocate(ByteBufAllocator allocator) {
-                    return incompleteFrame != null ? incompleteFrame.retain() : super.allocate(allocator);
+                    return incompleteFrame != null && !isEncrypted
+                            ? incompleteFrame.retain()
+                            : super.allocate(allocator);
                 }
             };
         }

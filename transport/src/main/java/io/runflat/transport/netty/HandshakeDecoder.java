@@ -6,7 +6,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
 import io.runflat.common.MalformedDataException;
+import io.runflat.transport.tls.TlsErrors;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,8 +34,7 @@ final class HandshakeDecoder extends ByteToMessageDecoder {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        var config = context.channel().config();
-        config.setRecvByteBufAllocator(new ReplaceableReceiveAllocator(config.getRecvByteBufAllocator()));
+        ReplaceableReceiveAllocator.installOn(context.channel().config());
         timeout = context.executor().schedule(() -> context.close(), IDLE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -66,7 +67,10 @@ final class HandshakeDecoder extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        LOG.debug("Closing the connection from {}: {}", context.channel().remoteAddress(), error.toString());
+        LOG.debug(
+                "Closing the connection from {}: {}",
+                context.channel().remoteAddress(),
+                Objects.requireNonNullElse(TlsErrors.findDescription(error), error));
         context.close();
     }
 }

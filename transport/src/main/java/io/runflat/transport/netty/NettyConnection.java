@@ -10,6 +10,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
+import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,7 +144,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (error instanceof IOException) {
+        if (error instanceof IOException || TlsErrors.findDescription(error) != null) {
             failConnection(CloseCause.RESET);
         } else if (error instanceof MalformedDataException) {
             LOG.warn("Closing the connection with {}: {}", context.channel().remoteAddress(), error.getMessage());

@@ -3,6 +3,7 @@ package io.runflat.transport.netty;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.runflat.common.Checks;
 import io.runflat.common.Endpoint;
@@ -10,6 +11,8 @@ import io.runflat.common.EventLoop;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
+import io.runflat.transport.tls.InternalSecurity;
+import io.runflat.transport.tls.TlsContext;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,7 @@ public final class NettyTransport implements Transport {
 
     private final String clusterId;
     private final ByteBufAllocator allocator;
+    private final InternalSecurity security;
     private final Map<String, Service> services = new ConcurrentHashMap<>();
     private final Map<Endpoint, CompletableFuture<InetSocketAddress>> pendingLookups = new ConcurrentHashMap<>();
     private final Map<Endpoint, String> reportedProblems = new ConcurrentHashMap<>();
@@ -37,6 +41,11 @@ public final class NettyTransport implements Transport {
     private record Service(NettyEventLoop loop, Function<Connection, ConnectionListener> acceptor) {}
 
     public NettyTransport(String clusterId, ByteBufAllocator allocator) {
+        this(clusterId, allocator, InternalSecurity.PLAINTEXT);
+    }
+
+    public NettyTransport(String clusterId, ByteBufAllocator allocator, InternalSecurity security) {
+        this.security = security;
         this.clusterId = clusterId;
         this.allocator = allocator;
     }
@@ -49,7 +58,8 @@ public final class NettyTransport implements Transport {
                 new Connector(nettyLoop, connection, listener, problem -> reportProblem(endpoint, problem));
         Handshake handshake = new Handshake(Handshake.VERSION, clusterId, serviceName);
         resolveEndpoint(endpoint)
-                .thenAccept(address -> loop.execute(() -> connector.connect(address, handshake, allocator)));
+                .thenAccept(address -> loop.execute(() ->
+                        connector.connect(address, handshake, allocator, channel -> addTlsHandler(channel, endpoint))));
         return connection;
     }
 
@@ -74,6 +84,16 @@ public final class NettyTransport implements Transport {
         channel.pipeline().addLast(new HandshakeDecoder(this::answerHandshake, otherProtocolInitializer));
     }
 
+    private void addTlsHandler(Channel channel, Endpoint endpoint) {
+        TlsContext context = security.findContext().apply(endpoint);
+        if (context != null) {
+            SslHandler handler = context.createClientHandler(allocator, endpoint);
+            // Closing must not wait for a paused peer to make space for the close_notify alert.
+            handler.setCloseNotifyFlushTimeoutMillis(1);
+            channel.pipeline().addLast(handler);
+        }
+    }
+
     /** A name lookup blocks, so it gets a thread. Concurrent attempts share it, which bounds the thread count. */
     private CompletableFuture<InetSocketAddress> resolveEndpoint(Endpoint endpoint) {
         String host = endpoint.host();
@@ -96,7 +116,8 @@ public final class NettyTransport implements Transport {
     }
 
     private void answerHandshake(Channel channel, Handshake handshake) {
-        String mismatch = findMismatch(handshake);
+        String rejection = security.findRejection().apply(channel);
+        String mismatch = rejection != null ? rejection : findMismatch(handshake);
         Service service = services.get(handshake.serviceName());
         if (mismatch != null) {
             channel.writeAndFlush(Handshake.encodeAnswer(allocator, mismatch)).addListener(ChannelFutureListener.CLOSE);

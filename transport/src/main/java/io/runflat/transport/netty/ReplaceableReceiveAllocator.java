@@ -14,8 +14,16 @@ final class ReplaceableReceiveAllocator implements RecvByteBufAllocator, RecvByt
     private RecvByteBufAllocator configuredAllocator = this;
     private ExtendedHandle delegate;
 
-    ReplaceableReceiveAllocator(RecvByteBufAllocator initialAllocator) {
+    private ReplaceableReceiveAllocator(RecvByteBufAllocator initialAllocator) {
         delegate = (ExtendedHandle) initialAllocator.newHandle();
+    }
+
+    /** Has an effect only before the channel's first read. */
+    static void installOn(ChannelConfig config) {
+        RecvByteBufAllocator current = config.getRecvByteBufAllocator();
+        if (!(current instanceof ReplaceableReceiveAllocator)) {
+            config.setRecvByteBufAllocator(new ReplaceableReceiveAllocator(current));
+        }
     }
 
     @Override

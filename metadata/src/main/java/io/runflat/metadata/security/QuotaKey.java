@@ -1,0 +1,44 @@
+package io.runflat.metadata.security;
+
+import java.util.Comparator;
+import java.util.Locale;
+
+/** One byte rate limit of the clients that {@code user} and {@code clientId} select. */
+public record QuotaKey(Selector user, Selector clientId, Type type) implements Comparable<QuotaKey> {
+    private static final Comparator<Selector> SELECTOR_ORDER =
+            Comparator.comparing(Selector::match).thenComparing(Selector::name);
+    private static final Comparator<QuotaKey> ORDER = Comparator.comparing(QuotaKey::user, SELECTOR_ORDER)
+            .thenComparing(QuotaKey::clientId, SELECTOR_ORDER)
+            .thenComparing(QuotaKey::type);
+
+    public enum Type {
+        PRODUCER_BYTE_RATE,
+        CONSUMER_BYTE_RATE;
+
+        public String getSettingName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** In descending order of precedence. */
+    public enum Match {
+        /** The clients with one name. */
+        EXACT,
+        /** Each name has a limit of its own. */
+        DEFAULT,
+        /** All names share the limit. */
+        OMITTED
+    }
+
+    /** {@code name} is empty unless {@code match} is {@code EXACT}. */
+    public record Selector(Match match, String name) {
+        public static Selector create(Match match, String name) {
+            return new Selector(match, match == Match.EXACT ? name : "");
+        }
+    }
+
+    @Override
+    public int compareTo(QuotaKey other) {
+        return ORDER.compare(this, other);
+    }
+}
