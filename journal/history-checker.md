@@ -40,7 +40,7 @@ slowest. A record therefore counts in every window that overlaps its time in fli
 ## The generator's heap
 
 With ZGC's defaults on a 125 GiB machine, the heap grew to 15 GB between collections. Against Kafka with one replica, 150,000
-keyed messages/s fell to about 50,000 for tens of seconds and recovered right after each collection, while GC pauses stayed
+keyed messages/s fell to about 50,000 for about ten seconds at a time, while GC pauses stayed
 under 0.2 ms and there was no allocation stall. That points to page faults on new heap memory. With `SoftMaxHeapSize` at about
 1 GB, the same run held 150,000. Each side is one run on a machine that other work was loading, so this shows a direction
 only. `GeneratorHeap` now sets the option from the load.
