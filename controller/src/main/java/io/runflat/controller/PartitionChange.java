@@ -67,6 +67,18 @@ final class PartitionChange {
         directories = List.copyOf(changed);
     }
 
+    /**
+     * A follower that committed more than a forced leader discards its whole log, so it must not count as a copy of
+     * the surviving records until it is admitted again.
+     */
+    void revokeFollowerDirectories() {
+        for (int brokerId : replicas) {
+            if (brokerId != leader && !getDirectoryId(brokerId).equals(DirectoryId.NONE)) {
+                setDirectoryId(brokerId, DirectoryId.REVOKED);
+            }
+        }
+    }
+
     /** Keeps the directory of each remaining replica. */
     void setReplicas(List<Integer> newReplicas, List<Integer> newTargetReplicas, List<Integer> newAddingReplicas) {
         directories = newReplicas.stream().map(this::getDirectoryId).toList();

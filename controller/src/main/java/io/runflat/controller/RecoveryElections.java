@@ -197,6 +197,9 @@ final class RecoveryElections {
             LOG.warn("Forced election of partition {}: {}", target.partitionId(), message);
             PartitionChange change = createElection(partition, winner);
             change.markForcedElection();
+            if (mayLoseRecords) {
+                change.revokeFollowerDirectories();
+            }
             partitions.writeChange(target.partitionId(), change);
         }
         return new ElectLeadersRequest.Result(

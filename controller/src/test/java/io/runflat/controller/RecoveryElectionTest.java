@@ -158,6 +158,35 @@ class RecoveryElectionTest {
                 .isEqualTo(getPartition().leaderEpoch());
     }
 
+    /** Brokers 2 and 3 had committed more than broker 1, so they discard their logs and are still catching up. */
+    @Test
+    void doesNotCountOtherReplicasAsIntactAfterLossyForcedElection() {
+        restartAllBrokers();
+        cluster.reportPosition(partitionId, 1, 0, 50);
+        cluster.send(createForcedElection(false));
+        cluster.crashBroker(1);
+        cluster.waitUntil(() -> getPartition().recovering(), 2_000);
+
+        cluster.reportPosition(partitionId, 2, 0, 3);
+        cluster.reportPosition(partitionId, 3, LogPosition.NO_EPOCH, 0);
+        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
+
+        assertThat(getPartition().leader()).isEqualTo(PartitionInfo.NO_BROKER);
+    }
+
+    @Test
+    void countsReplicaAsIntactOnceReadmittedAfterForcedElection() {
+        restartAllBrokers();
+        cluster.reportPosition(partitionId, 1, 0, 50);
+        cluster.send(createForcedElection(false));
+        cluster.changeIsr(partitionId, 1, 2);
+        restartAllBrokers();
+
+        List.of(1, 2, 3).forEach(brokerId -> cluster.reportPosition(partitionId, brokerId, 2, 60));
+
+        assertThat(getPartition().leader()).isEqualTo(1);
+    }
+
     private ElectLeadersRequest createForcedElection(boolean dryRun) {
         ElectLeadersRequest.Target target =
                 new ElectLeadersRequest.Target(partitionId, getPartition().leaderEpoch());

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param replicas broker IDs with the preferred leader first; during a reassignment, the old and the new replicas
  * @param directories parallel to {@code replicas}: where each replica was created with the partition or last admitted
- *     to the ISR, otherwise {@link DirectoryId#NONE}
+ *     to the ISR, otherwise {@link DirectoryId#NONE}; {@link DirectoryId#REVOKED} after a lossy forced election
  * @param targetReplicas the replicas after the current reassignment, or empty
  * @param leaderEpoch increases when the leader changes and when a recovery election starts
  * @param partitionEpoch increases with every change
