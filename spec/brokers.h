@@ -2,7 +2,6 @@
 
 #define OWN_LEADER image[self].leader
 #define OWN_EPOCH image[self].epoch
-#define IS_LEADER(broker) (image[broker].leader == broker)
 #define HAS_ACTIVE_LEADER \
     (OWN_LEADER != NO_BROKER && OWN_LEADER != self && IS_LEADER(OWN_LEADER) && image[OWN_LEADER].epoch == OWN_EPOCH)
 #define CAN_PROPOSE(broker) \
@@ -223,6 +222,15 @@ end:
         printf("broker %d fetches log %d\n", self, log[self]);
         report_progress()
     }
+
+#ifdef FORCED_ELECTIONS
+    /* Follower.mayDiscardCommittedData: a follower that had committed more than the forced leader starts empty. */
+    :: d_step {
+        HAS_ACTIVE_LEADER && !HAS(subscribed, self) && OWN_EPOCH >= forced_epoch && log[self] < MARKER(forced_epoch) ->
+        printf("broker %d discards its log\n", self);
+        log[self] = 0
+    }
+#endif
 
     /* The leader proposes to admit this follower. */
     :: d_step {

@@ -6,6 +6,7 @@
 #define IS_RECOVERING (metadata.leader == NO_BROKER)
 #define CAN_ELECT (metadata.epoch + 1 < MAX_LEADERS)
 
+/* RecoveryElections.getRequiredIntactCount. */
 #ifdef NO_ADMITTED_COUNT
 #define RECOVERY_N SIZE(original_replicas)
 #else
@@ -14,7 +15,7 @@
 #ifdef NO_RECOVERY_QUORUM
 #define RECOVERY_QUORUM (RECOVERY_N - recovery_k)
 #else
-#define RECOVERY_QUORUM (RECOVERY_N - recovery_k + 1)
+#define RECOVERY_QUORUM (RECOVERY_N > recovery_k -> RECOVERY_N - recovery_k + 1 : 1)
 #endif
 
 /* Whether the answers of `voters` end a recovery election. The timeout may expire at any time. */
@@ -24,6 +25,7 @@
 #define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM)
 #endif
 
+/* The replicas that can win a recovery election. */
 #if defined(NO_INTACT_WINNER)
 #define CANDIDATES admitted
 #elif defined(NO_ADMITTED_WINNER)
@@ -207,6 +209,8 @@ end:
 #define VOTERS(broker) (answered & metadata.replicas & \
     (IS_OUTVOTED(0, broker) | IS_OUTVOTED(1, broker) << 1 | IS_OUTVOTED(2, broker) << 2 | IS_OUTVOTED(3, broker) << 3))
 
+#define HAS_OLD_LEADER (IS_LEADER(0) || IS_LEADER(1) || IS_LEADER(2) || IS_LEADER(BROKER_COUNT - 1))
+
 /* The controller's decisions about one broker. */
 proctype ControllerDecisions(byte broker) {
 end:
@@ -233,5 +237,23 @@ end:
         set_leader(broker);
         write_change()
     }
+
+#ifdef FORCED_ELECTIONS
+    /* An operator accepts the loss of what the winner lacks, after the old leader has stopped. The rest must survive. */
+    :: d_step {
+        IS_RECOVERING && CAN_ELECT && HAS(answered, broker) && !HAS_OLD_LEADER ->
+        acknowledged = acknowledged & disk[broker];
+        admitted = admitted | BIT(broker);
+#ifdef NO_FORCED_READMISSION
+        intact = intact | BIT(broker);
+#else
+        intact = BIT(broker);
+#endif
+        metadata.isr = BIT(broker);
+        set_leader(broker);
+        forced_epoch = metadata.epoch;
+        write_change()
+    }
+#endif
     od
 }

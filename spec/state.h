@@ -51,9 +51,11 @@ byte admitted = INITIAL_REPLICAS;          /* The replicas that have a recorded 
 byte intact = INITIAL_REPLICAS;            /* Those that still use that directory. */
 byte answered;                             /* The replicas that have answered the current recovery election. */
 byte answer[BROKER_COUNT];
+byte forced_epoch; /* The last epoch that began with a forced election, or 0. */
 
 /* The brokers. */
 Image image[BROKER_COUNT];
+#define IS_LEADER(broker) (image[broker].leader == (broker))
 byte log[BROKER_COUNT];
 byte disk[BROKER_COUNT];
 byte subscribed;                      /* The followers with a stream from the leader in their image. */
