@@ -255,6 +255,11 @@ public final class LocalCluster implements AutoCloseable {
                 .plus(findRunningProcess(nodeId).map(NodeProcess::getCpuTime).orElse(Duration.ZERO));
     }
 
+    /** Returns the node's anonymous resident memory, or 0 if it is not running. */
+    public long getMemoryBytes(int nodeId) {
+        return findRunningProcess(nodeId).map(NodeProcess::readMemoryBytes).orElse(0L);
+    }
+
     /** Kills every node and keeps the files. */
     @Override
     public void close() {

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ final class NodeProcess {
     private static final int LOG_TAIL_LINE_COUNT = 15;
     private static final int STAT_STATE_INDEX = 0;
     private static final int STAT_THREAD_COUNT_INDEX = 17;
+    private static final Pattern ANONYMOUS_MEMORY = Pattern.compile("RssAnon:\\s*(\\d+) kB");
 
     private final Node node;
     private final ProcessHandle handle;
@@ -109,6 +112,17 @@ final class NodeProcess {
 
     Duration getCpuTime() {
         return handle.info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+
+    /** Returns 0 if the process is gone or the system has no /proc. */
+    long readMemoryBytes() {
+        try {
+            Matcher matcher =
+                    ANONYMOUS_MEMORY.matcher(Files.readString(Path.of("/proc", Long.toString(handle.pid()), "status")));
+            return matcher.find() ? Long.parseLong(matcher.group(1)) * 1024 : 0;
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     Optional<Integer> findExitCode() {

@@ -54,8 +54,10 @@ final class CompareCommand extends ConsoleCommand {
             paramLabel = "NAME",
             split = ",",
             defaultValue = "healthy",
-            description =
-                    "Any of healthy, stall, throttle, kill, stop, pause, power-loss and replay (default: ${DEFAULT-VALUE}).")
+            description = {
+                "Scenarios of docs/benchmarking.md, such as stall, throttle, kill or replay (default: ${DEFAULT-VALUE}).",
+                "Names joined by + follow each other in one run; single-faults is the sequence of all single faults."
+            })
     List<String> scenarioNames;
 
     @Option(names = "--rates", paramLabel = "N", split = ",", description = "Run each scenario at each of these rates.")
@@ -117,7 +119,7 @@ final class CompareCommand extends ConsoleCommand {
         for (String name : scenarioNames) {
             for (List<String> rateArgument : rateArguments) {
                 List<String> arguments = new ArrayList<>(List.of("--warm-up=45s"));
-                arguments.addAll(ScenarioPreset.parsePreset(name).getArguments());
+                arguments.addAll(ScenarioPreset.combineArguments(ScenarioPreset.parsePresets(name)));
                 arguments.addAll(scenarioArguments);
                 arguments.addAll(rateArgument);
                 Scenario scenario = Scenario.parseArguments(arguments.toArray(String[]::new));

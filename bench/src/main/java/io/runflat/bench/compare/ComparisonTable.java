@@ -8,11 +8,13 @@ import io.runflat.bench.report.Latency;
 import io.runflat.bench.report.Measurements;
 import io.runflat.bench.report.Measurements.WindowLatency;
 import io.runflat.bench.report.RunReport;
+import io.runflat.bench.report.WindowEffects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The Markdown form of one case. Every run has its own row, so the worse runs are shown too. */
@@ -41,24 +43,33 @@ final class ComparisonTable {
             "Max ms",
             "Longest produce gap ms");
 
+    private static final List<String> EFFECT_COLUMNS = Stream.concat(
+                    Stream.of("Window", "System", "Run"), WindowEffects.COLUMNS.stream())
+            .toList();
+
     private ComparisonTable() {}
 
     static String formatCase(String caseName, List<ComparedRun> runs) {
         List<ComparedRun> sorted =
                 runs.stream().sorted(Comparator.comparing(ComparedRun::system)).toList();
         List<List<String>> windowRows = new ArrayList<>();
+        List<List<String>> effectRows = new ArrayList<>();
         for (ComparedRun run : sorted) {
             Measurements measurements = run.findMeasurements();
             if (measurements != null && !measurements.windows().isEmpty()) {
                 measurements.windowLatencies().forEach(window -> windowRows.add(formatWindowRow(run, window)));
+                measurements.windowEffects().forEach(effects -> effectRows.add(formatEffectsRow(run, effects)));
             }
         }
-        windowRows.sort(Comparator.comparing(row -> row.get(0) + row.get(1)));
+        windowRows.sort(Comparator.comparing(row -> row.get(0) + "\0" + row.get(1)));
+        effectRows.sort(Comparator.comparing(List::getFirst));
         return "## " + caseName + "\n\n"
                 + formatTable(
                         RUN_COLUMNS,
                         sorted.stream().map(ComparisonTable::formatRunRow).toList())
-                + (windowRows.isEmpty() ? "" : formatTable(WINDOW_COLUMNS, windowRows))
+                + (windowRows.isEmpty()
+                        ? ""
+                        : formatTable(WINDOW_COLUMNS, windowRows) + formatTable(EFFECT_COLUMNS, effectRows))
                 + "![p99 per second](" + caseName + ".svg)\n";
     }
 
@@ -97,6 +108,12 @@ final class ComparisonTable {
                 Integer.toString(run.repetition())));
         row.addAll(formatLatency(window.endToEnd()));
         row.add(formatMillis(window.longestProduceGapMs()));
+        return row;
+    }
+
+    private static List<String> formatEffectsRow(ComparedRun run, WindowEffects effects) {
+        List<String> row = new ArrayList<>(List.of(effects.window(), run.system(), Integer.toString(run.repetition())));
+        row.addAll(effects.formatCells());
         return row;
     }
 

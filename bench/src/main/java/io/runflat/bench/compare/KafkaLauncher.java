@@ -28,17 +28,18 @@ public final class KafkaLauncher implements NodeLauncher {
     private static final double HEAP_FRACTION = 0.375;
 
     /** An operator's settings for low latency on a small node. Flushing stays at Kafka's default: it does not sync. */
-    private static final Map<String, String> TUNING = Map.of(
-            "num.network.threads", "2",
-            "num.io.threads", "4",
-            "num.replica.fetchers", "2",
-            "num.recovery.threads.per.data.dir", "2",
-            "socket.send.buffer.bytes", "-1",
-            "socket.receive.buffer.bytes", "-1",
-            "replica.socket.receive.buffer.bytes", "-1",
-            "broker.heartbeat.interval.ms", "500",
-            "broker.session.timeout.ms", "3000",
-            "group.initial.rebalance.delay.ms", "0");
+    private static final Map<String, String> TUNING = Map.ofEntries(
+            Map.entry("num.network.threads", "2"),
+            Map.entry("num.io.threads", "4"),
+            Map.entry("num.replica.fetchers", "2"),
+            Map.entry("num.recovery.threads.per.data.dir", "2"),
+            Map.entry("socket.send.buffer.bytes", "-1"),
+            Map.entry("socket.receive.buffer.bytes", "-1"),
+            Map.entry("replica.socket.receive.buffer.bytes", "-1"),
+            Map.entry("broker.heartbeat.interval.ms", "500"),
+            Map.entry("leader.imbalance.check.interval.seconds", "5"),
+            Map.entry("broker.session.timeout.ms", "3000"),
+            Map.entry("group.initial.rebalance.delay.ms", "0"));
 
     private final Path directory;
     private final long brokerHeapBytes;

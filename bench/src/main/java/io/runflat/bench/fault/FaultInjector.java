@@ -1,12 +1,15 @@
 package io.runflat.bench.fault;
 
+import io.runflat.bench.Tasks;
 import io.runflat.bench.Waits;
 import io.runflat.bench.cluster.LocalCluster;
 import io.runflat.bench.latency.FaultWindow;
 import io.runflat.bench.load.ClusterControl.FaultContext;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -26,8 +29,9 @@ final class FaultInjector {
         this.context = context;
     }
 
-    /** The fault's window lasts until its nodes are serving again. */
-    void applyFault(Fault fault) {
+    /** The fault's window lasts until its nodes are serving again, and is followed by a recovery window. */
+    void applyFault(Fault scheduled) {
+        Fault fault = scheduled.resolveActiveController(context.activeControllerId());
         List<Lock> locks = fault.nodeIds().stream()
                 .sorted()
                 .map(nodeId -> nodeLocks.computeIfAbsent(nodeId, _ -> new ReentrantLock()))
@@ -47,14 +51,24 @@ final class FaultInjector {
                             affectsAllBrokers ? List.of() : brokerIds,
                             context.clock().getNowNs());
             beginFault(fault);
+            Future<?> probe = brokerIds.isEmpty()
+                    ? Tasks.startTask("control-probe", () -> probeControllers(window))
+                    : CompletableFuture.completedFuture(null);
             if (fault.kind() != FaultKind.COLD_CACHE) {
                 Waits.sleepFor(fault.length());
             }
             endFault(fault);
-            window.closeWindow(context.clock().getNowNs());
+            context.windows().startRecovery(window, context.clock().getNowNs());
+            Tasks.joinTask(probe);
         } finally {
             locks.forEach(Lock::unlock);
         }
+    }
+
+    private void probeControllers(FaultWindow window) {
+        long startNs = context.clock().getNowNs();
+        context.controlProbe().run();
+        window.setControlDelayNs(context.clock().getNowNs() - startNs);
     }
 
     private void beginFault(Fault fault) {

@@ -13,9 +13,9 @@ public final class FaultOptions {
             paramLabel = "FAULT",
             converter = TimeWindow.Converter.class,
             description = {
-                "KIND,node=NODES,at=TIME[,for=TIME][,every=TIME][,rate=SIZE]",
+                "KIND,node=NODES,at=TIME[,for=TIME][,every=TIME][,count=N][,rate=SIZE|N%%][,label=TEXT]",
                 "KIND: kill, stop, pause, wipe, old-disk, stall, stall-all, throttle, io-error, full, power-loss, cold-cache.",
-                "NODES: IDs joined by + (brokers from 1, controllers from 1001), brokers, controllers or all."
+                "NODES: IDs joined by + (brokers from 1, controllers from 1001), brokers, controllers, active-controller or all."
             })
     List<TimeWindow> scriptedFaults = new ArrayList<>();
 

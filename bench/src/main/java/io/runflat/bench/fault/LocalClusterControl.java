@@ -60,6 +60,14 @@ public final class LocalClusterControl implements ClusterControl {
     }
 
     @Override
+    public long readBrokerMemoryBytes() {
+        return cluster.getBrokerIds().stream()
+                .mapToLong(cluster::getMemoryBytes)
+                .max()
+                .orElse(0);
+    }
+
+    @Override
     public void checkNodes(Violations violations) {
         checkNodes(listNodeIds(), violations);
     }
@@ -112,7 +120,8 @@ public final class LocalClusterControl implements ClusterControl {
         }
         List<Integer> nodeIds =
                 window.nodes().stream().flatMap(this::resolveNodes).distinct().toList();
-        long bytesPerSecond = window.bytesPerSecond() > 0 ? window.bytesPerSecond() : computeDefaultThrottle();
+        long bytesPerSecond =
+                window.bytesPerSecond() > 0 ? window.bytesPerSecond() : computeThrottle(window.ratePercent());
         return new ScriptedFault(
                 new Fault(window.getLabel(), kind, nodeIds, window.length(), bytesPerSecond),
                 window.listStarts(load.getDuration()));
@@ -130,7 +139,11 @@ public final class LocalClusterControl implements ClusterControl {
                         .toList()
                 : kindNames.stream().map(this::resolveKind).toList();
         return new RandomFaults(
-                seed, kinds, cluster.getBrokerIds(), cluster.getControllerIds(), computeDefaultThrottle());
+                seed,
+                kinds,
+                cluster.getBrokerIds(),
+                cluster.getControllerIds(),
+                computeThrottle(TimeWindow.DEFAULT_RATE_PERCENT));
     }
 
     private FaultKind resolveKind(String name) {
@@ -138,29 +151,32 @@ public final class LocalClusterControl implements ClusterControl {
         if (!kind.isAvailable(disks)) {
             throw new BenchException(
                     "The fault " + name + " is not available on these disks. power-loss and cold-cache need"
-                            + " --loop-disks, stall-all excludes it, and throttle on loop disks needs the cgroup v1 blkio controller");
+                            + " --loop-disks, and throttle and stall-all on loop disks need the cgroup v1 blkio controller");
         }
         return kind;
     }
 
     private Stream<Integer> resolveNodes(String name) {
         return switch (name) {
+            case "active-controller" -> Stream.of(Fault.ACTIVE_CONTROLLER);
             case "all" -> listNodeIds().stream();
             case "brokers" -> cluster.getBrokerIds().stream();
             case "controllers" -> cluster.getControllerIds().stream();
             default -> {
                 if (!name.matches("\\d{1,9}")) {
-                    throw new BenchException("node= must be IDs, brokers, controllers or all, but is '" + name + "'");
+                    throw new BenchException(
+                            "node= must be IDs, brokers, controllers, active-controller or all, but is '" + name + "'");
                 }
                 yield Stream.of(cluster.getNode(Integer.parseInt(name)).id());
             }
         };
     }
 
-    /** Half the rate at which one broker stores data. */
-    private long computeDefaultThrottle() {
+    /** A percentage of the rate at which one broker stores data. */
+    private long computeThrottle(int percent) {
         int brokerCount = cluster.getBrokerIds().size();
-        return Math.max(1, load.getBytesPerSecond() * load.getReplicationFactor(brokerCount) / brokerCount / 2);
+        return Math.max(
+                1, load.getBytesPerSecond() * load.getReplicationFactor(brokerCount) / brokerCount * percent / 100);
     }
 
     private List<Integer> listNodeIds() {

@@ -12,6 +12,7 @@ public final class FaultWindow {
     private final List<PartitionClass> classes;
     private final @Nullable FaultWindow previous;
     private volatile long endNs = OPEN;
+    private volatile long controlDelayNs;
 
     FaultWindow(String name, long startNs, List<PartitionClass> classes, @Nullable FaultWindow previous) {
         this.name = name;
@@ -30,6 +31,22 @@ public final class FaultWindow {
 
     public long getEndNs() {
         return endNs;
+    }
+
+    public void setControlDelayNs(long controlDelayNs) {
+        this.controlDelayNs = controlDelayNs;
+    }
+
+    long getControlDelayNs() {
+        return controlDelayNs;
+    }
+
+    List<PartitionClass> getClasses() {
+        return classes;
+    }
+
+    boolean containsTime(long timeNs) {
+        return startNs <= timeNs && timeNs < endNs;
     }
 
     public void closeWindow(long nowNs) {

@@ -8,6 +8,7 @@ import java.util.List;
 /** The windows of a run. Windows with the same name do not overlap, and their latencies are pooled. Thread-safe. */
 public final class FaultWindows {
     private final List<FaultWindow> allWindows = new ArrayList<>();
+    private final List<FaultWindow> openRecoveries = new ArrayList<>();
 
     /** The latest window of each name, copied on write. A name keeps its index. */
     private volatile List<FaultWindow> latestWindows = List.of();
@@ -19,10 +20,31 @@ public final class FaultWindows {
         this.assignments = assignments;
     }
 
+    /** Also ends the recoveries from earlier faults. */
     public synchronized FaultWindow openWindow(String name, Collection<Integer> faultyBrokerIds, long nowNs) {
         List<PartitionClass> classes = assignments.stream()
                 .map(assignment -> PartitionClass.classifyPartition(assignment, faultyBrokerIds))
                 .toList();
+        endRecoveries(nowNs, 0);
+        return addWindow(name, classes, nowNs);
+    }
+
+    /** Closes {@code fault} and opens a window with the same partition classes for the catch-up and the handover back. */
+    public synchronized void startRecovery(FaultWindow fault, long nowNs) {
+        fault.closeWindow(nowNs);
+        openRecoveries.add(addWindow(fault.getName() + ", recovery", fault.getClasses(), nowNs));
+    }
+
+    /** Closes the recovery windows that have been open for at least {@code minLengthNs}. */
+    public synchronized void endRecoveries(long nowNs, long minLengthNs) {
+        List<FaultWindow> ended = openRecoveries.stream()
+                .filter(window -> nowNs - window.getStartNs() >= minLengthNs)
+                .toList();
+        ended.forEach(window -> window.closeWindow(nowNs));
+        openRecoveries.removeAll(ended);
+    }
+
+    private FaultWindow addWindow(String name, List<PartitionClass> classes, long nowNs) {
         List<FaultWindow> updated = new ArrayList<>(latestWindows);
         int index = updated.stream().map(FaultWindow::getName).toList().indexOf(name);
         FaultWindow window = new FaultWindow(name, nowNs, classes, index < 0 ? null : updated.get(index));

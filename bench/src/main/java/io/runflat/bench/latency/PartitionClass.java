@@ -12,7 +12,7 @@ public enum PartitionClass {
     /** For a window that names no broker. */
     ALL("all");
 
-    public record Assignment(int leaderId, List<Integer> replicaIds) {}
+    public record Assignment(int leaderId, List<Integer> replicaIds, List<Integer> isrIds) {}
 
     private final String description;
 

@@ -69,6 +69,10 @@ final class Clients {
                 ClientError::mergeWith);
     }
 
+    synchronized long countErrors() {
+        return errors.values().stream().mapToLong(ClientError::count).sum();
+    }
+
     synchronized Map<String, ClientError> getErrors() {
         return new TreeMap<>(errors);
     }

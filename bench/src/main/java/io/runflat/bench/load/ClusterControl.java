@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /** What a run can do to a cluster other than as a client. The defaults suit a remote cluster. */
 public interface ClusterControl {
@@ -18,6 +19,8 @@ public interface ClusterControl {
             FaultWindows windows,
             Violations violations,
             BooleanSupplier areAllReplicasInSync,
+            IntSupplier activeControllerId,
+            Runnable controlProbe,
             Duration timeout) {}
 
     /** Returns the fault schedules, each to be run on its own thread. A schedule returns with its faults ended. */
@@ -28,6 +31,11 @@ public interface ClusterControl {
     /** Returns the CPU time that all brokers have used so far. */
     default Optional<Duration> readBrokerCpuTime() {
         return Optional.empty();
+    }
+
+    /** Returns the highest anonymous resident memory of any broker, or 0 if it is unknown. */
+    default long readBrokerMemoryBytes() {
+        return 0;
     }
 
     /** Called after all faults have ended. */

@@ -231,7 +231,22 @@ public final class LoadOptions {
 
     /** Returns an upper bound of the value bytes that the run produces. */
     public long estimateProducedBytes() {
-        return backlogBytes + (long) ((double) rate * recordSize * (warmUp.toSeconds() * 0.8 + duration.toSeconds()));
+        return estimateBytes(Double.POSITIVE_INFINITY);
+    }
+
+    /** Returns an upper bound of the value bytes that the topic holds at one time. */
+    public long estimateStoredBytes() {
+        return estimateBytes(getTopicSeconds("retention.ms") + getTopicSeconds("segment.ms"));
+    }
+
+    private long estimateBytes(double maxSeconds) {
+        double seconds = Math.min(warmUp.toSeconds() * 0.8 + duration.toSeconds(), maxSeconds);
+        return backlogBytes + (long) ((double) rate * recordSize * seconds);
+    }
+
+    private double getTopicSeconds(String key) {
+        String millis = topicProperties.getOrDefault(key, "");
+        return millis.matches("\\d{1,18}") ? Long.parseLong(millis) / 1000.0 : Double.POSITIVE_INFINITY;
     }
 
     /** Returns the replica count of the topic on a cluster of {@code brokerCount} brokers. */

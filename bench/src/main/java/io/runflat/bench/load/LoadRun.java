@@ -62,7 +62,7 @@ public final class LoadRun {
                     List.of(options.shardIndex),
                     verdict,
                     producers.summarizeTraffic(),
-                    verdict.hasPassed() ? collector.summarizeMeasurements(activities.getReplayBytesPerSecond()) : null,
+                    verdict.hasPassed() ? collector.summarizeMeasurements(activities) : null,
                     brokerCpuTime
                             .map(time -> Units.convertToSeconds(time.toNanos()))
                             .orElse(null),

@@ -49,7 +49,7 @@ final class MeasurementCollector {
     }
 
     /** Call after producers and groups have stopped. */
-    Measurements summarizeMeasurements(double replayBytesPerSecond) {
+    Measurements summarizeMeasurements(TimedActivities activities) {
         Latency acknowledgment = sumTotals(acknowledgments);
         Latency sendDelay = sumTotals(producers.getRecorders(producer -> producer.sendDelays));
         generatorLimits.addAll(GeneratorMonitor.findSendLimits(sendDelay, acknowledgment, blockedNs));
@@ -66,8 +66,9 @@ final class MeasurementCollector {
                 sendDelay,
                 summarizeWindows(),
                 windows,
+                activities.summarizeEffects(),
                 timeline,
-                replayBytesPerSecond,
+                activities.getReplayBytesPerSecond(),
                 generatorLimits);
     }
 

@@ -11,16 +11,28 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /**
- * The parsed form of {@code NAME[,node=ID[+ID]][,at=TIME][,for=TIME][,every=TIME][,rate=SIZE]}, which describes a
- * fault. Times count from the start of the measured period.
+ * The parsed form of {@code NAME[,node=ID[+ID]][,at=TIME][,for=TIME][,every=TIME][,count=N][,rate=SIZE|N%][,label=TEXT]},
+ * which describes a fault. Times count from the start of the measured period.
  *
  * @param nodes node IDs, or names of node sets
  * @param period zero for a single occurrence
- * @param bytesPerSecond zero if no rate was given
+ * @param bytesPerSecond zero unless the rate was given as a size
+ * @param ratePercent of the rate at which a broker stores data; applies if {@code bytesPerSecond} is zero
+ * @param label empty if none was given
  */
 public record TimeWindow(
-        String name, List<String> nodes, Duration start, Duration length, Duration period, long bytesPerSecond) {
-    private static final Set<String> KEYS = Set.of("node", "at", "for", "every", "rate");
+        String name,
+        List<String> nodes,
+        Duration start,
+        Duration length,
+        Duration period,
+        int maxCount,
+        long bytesPerSecond,
+        int ratePercent,
+        String label) {
+    public static final int DEFAULT_RATE_PERCENT = 50;
+
+    private static final Set<String> KEYS = Set.of("node", "at", "for", "every", "count", "rate", "label");
 
     public static final class Converter implements ITypeConverter<TimeWindow> {
         @Override
@@ -39,18 +51,22 @@ public record TimeWindow(
         for (String part : parts.subList(1, parts.size())) {
             String[] pair = part.split("=", 2);
             if (pair.length != 2 || !KEYS.contains(pair[0]) || values.put(pair[0], pair[1]) != null) {
-                throw new TypeConversionException(
-                        "'" + part + "' must be one of node=, at=, for=, every= and rate=, each at most once");
+                throw new TypeConversionException("'" + part
+                        + "' must be one of node=, at=, for=, every=, count=, rate= and label=, each at most once");
             }
         }
         String nodes = values.get("node");
+        String rate = values.getOrDefault("rate", DEFAULT_RATE_PERCENT + "%");
         TimeWindow window = new TimeWindow(
                 parts.getFirst(),
                 nodes == null ? List.of() : List.of(nodes.split("\\+", -1)),
                 Units.parseDuration(values.getOrDefault("at", "0")),
                 Units.parseDuration(values.getOrDefault("for", "2s")),
                 Units.parseDuration(values.getOrDefault("every", "0")),
-                Units.parseSize(values.getOrDefault("rate", "0")));
+                values.containsKey("count") ? parseCount("count", values.get("count")) : Integer.MAX_VALUE,
+                rate.endsWith("%") ? 0 : Units.parseSize(rate),
+                rate.endsWith("%") ? parseCount("rate", rate.substring(0, rate.length() - 1)) : DEFAULT_RATE_PERCENT,
+                values.getOrDefault("label", ""));
         if (!window.period.isZero() && window.period.compareTo(window.length) <= 0) {
             throw new TypeConversionException("every= must be longer than for= in '" + text + "'");
         }
@@ -62,7 +78,7 @@ public record TimeWindow(
         List<Duration> starts = new ArrayList<>();
         for (Duration next = start; next.compareTo(runDuration) < 0; next = next.plus(period)) {
             starts.add(next);
-            if (period.isZero()) {
+            if (period.isZero() || starts.size() == maxCount) {
                 break;
             }
         }
@@ -70,6 +86,16 @@ public record TimeWindow(
     }
 
     public String getLabel() {
+        if (!label.isEmpty()) {
+            return label;
+        }
         return nodes.isEmpty() ? name : name + " node " + String.join("+", nodes);
+    }
+
+    private static int parseCount(String key, String text) {
+        if (!text.matches("[1-9]\\d{0,5}")) {
+            throw new TypeConversionException(key + "= must be between 1 and 999999, but is '" + text + "'");
+        }
+        return Integer.parseInt(text);
     }
 }

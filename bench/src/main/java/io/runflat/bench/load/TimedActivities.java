@@ -4,22 +4,31 @@ import io.runflat.bench.BenchException;
 import io.runflat.bench.Tasks;
 import io.runflat.bench.Units;
 import io.runflat.bench.Waits;
+import io.runflat.bench.latency.ClusterTimeline;
 import io.runflat.bench.latency.FaultWindow;
+import io.runflat.bench.latency.PartitionClass.Assignment;
 import io.runflat.bench.latency.RunClock;
+import io.runflat.bench.report.WindowEffects;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** What happens beside the load at set times: faults, the windows of external faults, and the replay. */
 final class TimedActivities implements AutoCloseable {
-    private static final Duration ASSIGNMENT_REFRESH_INTERVAL = Duration.ofSeconds(1);
+    /** Shorter than the time that a removed follower stays outside the ISR. */
+    private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(250);
+
+    /** A recovery ends when the cluster has been restored for this long, which covers the clients' move. */
+    private static final long SETTLE_NANOS = Units.NANOS_PER_SECOND;
 
     private final RunContext context;
     private final RunClock clock;
     private final TopicAdmin admin;
     private final List<Future<?>> tasks = new ArrayList<>();
     private volatile double replayBytesPerSecond;
+    private volatile @Nullable ClusterTimeline timeline;
 
     TimedActivities(RunContext context, TopicAdmin admin) {
         this.context = context;
@@ -34,12 +43,14 @@ final class TimedActivities implements AutoCloseable {
                 context.windows(),
                 context.history().getViolations(),
                 admin::areAllReplicasInSync,
+                admin::fetchActiveControllerId,
+                admin::createProbeTopic,
                 context.clients().getTimeout())));
         options.externalWindows.forEach(window -> activities.add(() -> markExternalWindows(window)));
-        if (!activities.isEmpty()) {
-            activities.add(this::refreshAssignments);
-        }
         options.replayStart.ifPresent(start -> activities.add(() -> replayTopic(start)));
+        if (!activities.isEmpty()) {
+            activities.add(() -> observeCluster(control));
+        }
         activities.forEach(activity -> tasks.add(Tasks.startTask("activity-" + tasks.size(), activity)));
     }
 
@@ -50,6 +61,14 @@ final class TimedActivities implements AutoCloseable {
 
     void joinActivities() {
         tasks.forEach(Tasks::joinTask);
+        context.windows().endRecoveries(clock.getNowNs(), 0);
+    }
+
+    /** Call after {@link #joinActivities}. Empty for a run without windows. */
+    List<WindowEffects> summarizeEffects() {
+        return timeline == null
+                ? List.of()
+                : timeline.summarizeEffects(context.windows().listWindows());
     }
 
     double getReplayBytesPerSecond() {
@@ -62,11 +81,25 @@ final class TimedActivities implements AutoCloseable {
     }
 
     /** Runs in the background, so that opening a window never waits for a broker. */
-    private void refreshAssignments() {
-        while (clock.getNowNs() + ASSIGNMENT_REFRESH_INTERVAL.toNanos() < clock.getMeasurementEndNs()) {
-            Waits.sleepFor(ASSIGNMENT_REFRESH_INTERVAL);
+    private void observeCluster(ClusterControl control) {
+        clock.sleepUntil(clock.getMeasurementStartNs() - SETTLE_NANOS);
+        ClusterTimeline observed =
+                new ClusterTimeline(admin.fetchAssignments(), context.clients().countErrors());
+        timeline = observed;
+        long lastUnrestoredNs = 0;
+        while (clock.getNowNs() + OBSERVATION_INTERVAL.toNanos() < clock.getMeasurementEndNs()) {
+            Waits.sleepFor(OBSERVATION_INTERVAL);
             try {
-                context.windows().setAssignments(admin.fetchAssignments());
+                List<Assignment> assignments = admin.fetchAssignments();
+                long nowNs = clock.getNowNs();
+                context.windows().setAssignments(assignments);
+                observed.addSample(
+                        nowNs, assignments, context.clients().countErrors(), control.readBrokerMemoryBytes());
+                if (!observed.isRestored()) {
+                    lastUnrestoredNs = nowNs;
+                } else if (nowNs - lastUnrestoredNs >= SETTLE_NANOS) {
+                    context.windows().endRecoveries(nowNs, SETTLE_NANOS);
+                }
             } catch (BenchException e) {
                 context.clients().recordError("metadata", e);
             }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,6 +36,7 @@ final class TopicAdmin implements AutoCloseable {
     private final Admin admin;
     private final String topic;
     private final int partitionCount;
+    private final AtomicInteger probeCount = new AtomicInteger();
 
     TopicAdmin(Clients clients, History.Settings settings) {
         this.clients = clients;
@@ -65,7 +67,8 @@ final class TopicAdmin implements AutoCloseable {
                 .sorted(Comparator.comparingInt(TopicPartitionInfo::partition))
                 .map(info -> new Assignment(
                         Objects.requireNonNullElse(info.leader(), Node.noNode()).id(),
-                        info.replicas().stream().map(Node::id).toList()))
+                        info.replicas().stream().map(Node::id).toList(),
+                        info.isr().stream().map(Node::id).toList()))
                 .toList();
     }
 
@@ -79,6 +82,22 @@ final class TopicAdmin implements AutoCloseable {
                 .flatMap(description -> description.partitions().stream())
                 .allMatch(info -> info.leader() != null
                         && info.isr().size() == info.replicas().size());
+    }
+
+    int fetchActiveControllerId() {
+        return runQuery(
+                        "Describing the controller quorum",
+                        () -> admin.describeMetadataQuorum().quorumInfo())
+                .leaderId();
+    }
+
+    /** Returns once the controllers have made a decision, the creation of an empty topic. */
+    void createProbeTopic() {
+        runQuery("Creating a probe topic", () -> {
+            // A request that timed out may have been applied, so each attempt has its own name.
+            NewTopic probe = new NewTopic(topic + "-probe-" + probeCount.incrementAndGet(), 1, (short) 1);
+            return admin.createTopics(List.of(probe)).all();
+        });
     }
 
     long[] fetchStartOffsets() {

@@ -23,6 +23,7 @@ public record Measurements(
         Latency sendDelay,
         List<WindowLatency> windowLatencies,
         List<Window> windows,
+        List<WindowEffects> windowEffects,
         List<Second> timeline,
         double replayBytesPerSecond,
         List<String> generatorLimits) {
@@ -81,6 +82,10 @@ public record Measurements(
                 sendDelay.mergeWith(other.sendDelay),
                 poolWindowLatencies(Stream.concat(windowLatencies.stream(), other.windowLatencies.stream())),
                 windows,
+                poolEntries(
+                        Stream.concat(windowEffects.stream(), other.windowEffects.stream()),
+                        WindowEffects::window,
+                        WindowEffects::mergeWith),
                 poolEntries(
                         Stream.concat(timeline.stream(), other.timeline.stream()),
                         Second::endSeconds,

@@ -6,11 +6,13 @@ import io.runflat.bench.report.Measurements.WindowLatency;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The text form of a run: a line per second, then the summary. */
 public final class ReportPrinter {
     private static final String PROGRESS_ROW = "%6s %10s %12s %9s %9s %9s %7s  %s";
-    private static final String LATENCY_ROW = "  %-54s %12s %8s %8s %9s %8s %15s";
+    private static final String LATENCY_ROW = "  %-64s %12s %8s %8s %9s %8s %15s";
+    private static final String EFFECTS_ROW = "  %-44s %8s %15s %13s %14s %11s %11s";
 
     private final PrintWriter out;
 
@@ -59,6 +61,7 @@ public final class ReportPrinter {
         Measurements measurements = report.measurements();
         if (measurements != null) {
             printLatencies(measurements);
+            printEffects(measurements.windowEffects());
             printRates(report, measurements);
         }
         Traffic traffic = report.traffic();
@@ -107,6 +110,18 @@ public final class ReportPrinter {
             }
         }
         printLine("");
+    }
+
+    private void printEffects(List<WindowEffects> effects) {
+        if (!effects.isEmpty()) {
+            printEffectsRow("Changes are the most on one partition", WindowEffects.COLUMNS);
+            effects.forEach(row -> printEffectsRow("  " + row.window(), row.formatCells()));
+            printLine("");
+        }
+    }
+
+    private void printEffectsRow(String label, List<String> cells) {
+        printLine(EFFECTS_ROW, Stream.concat(Stream.of(label), cells.stream()).toArray());
     }
 
     private void printLatency(String label, Latency latency, String produceGap) {

@@ -10,6 +10,12 @@ import java.util.concurrent.ConcurrentHashMap;
 final class LoopDiskFaults implements DiskFaults {
     static final String THROTTLE_CONTROLLER = "blkio";
 
+    private static final String WRITE_LIMIT = "blkio.throttle.write_bps_device";
+    private static final String READ_LIMIT = "blkio.throttle.read_bps_device";
+
+    /** At this rate, one block takes several minutes. */
+    private static final long STALLED_BYTES_PER_SECOND = 10;
+
     private final Map<Integer, LoopDisk> disks = new ConcurrentHashMap<>();
     private final Map<Integer, ControlGroup> throttleGroups = new ConcurrentHashMap<>();
 
@@ -28,16 +34,16 @@ final class LoopDiskFaults implements DiskFaults {
     /** Lets a node that waits for its disk exit. */
     void releaseDisk(int nodeId) {
         if (throttleGroups.containsKey(nodeId)) {
-            limitWrites(nodeId, 0);
+            limitRate(nodeId, WRITE_LIMIT, 0);
+            limitRate(nodeId, READ_LIMIT, 0);
         }
         getDisk(nodeId).disableFaults();
     }
 
     @Override
     public boolean supportsFault(FaultKind kind) {
-        return kind == FaultKind.THROTTLE
-                ? ControlGroup.findOwnGroup(THROTTLE_CONTROLLER).isPresent()
-                : kind != FaultKind.STALL_ALL;
+        return (kind != FaultKind.THROTTLE && kind != FaultKind.STALL_ALL)
+                || ControlGroup.findOwnGroup(THROTTLE_CONTROLLER).isPresent();
     }
 
     @Override
@@ -45,7 +51,11 @@ final class LoopDiskFaults implements DiskFaults {
         LoopDisk disk = getDisk(nodeId);
         switch (kind) {
             case STALL -> disk.freezeWrites();
-            case THROTTLE -> limitWrites(nodeId, bytesPerSecond);
+            case STALL_ALL -> {
+                disk.freezeWrites();
+                limitRate(nodeId, READ_LIMIT, STALLED_BYTES_PER_SECOND);
+            }
+            case THROTTLE -> limitRate(nodeId, WRITE_LIMIT, bytesPerSecond);
             case IO_ERROR, POWER_LOSS -> disk.shutDownFileSystem();
             case FULL -> disk.fillDisk();
             case COLD_CACHE -> disk.evictPageCache();
@@ -58,7 +68,11 @@ final class LoopDiskFaults implements DiskFaults {
         LoopDisk disk = getDisk(nodeId);
         switch (kind) {
             case STALL -> disk.thawWrites();
-            case THROTTLE -> limitWrites(nodeId, 0);
+            case STALL_ALL -> {
+                limitRate(nodeId, READ_LIMIT, 0);
+                disk.thawWrites();
+            }
+            case THROTTLE -> limitRate(nodeId, WRITE_LIMIT, 0);
             case IO_ERROR, POWER_LOSS -> disk.remountDisk();
             case FULL -> disk.releaseSpace();
             default -> {}
@@ -66,9 +80,8 @@ final class LoopDiskFaults implements DiskFaults {
     }
 
     /** A limit of 0 removes the rule. */
-    private void limitWrites(int nodeId, long bytesPerSecond) {
+    private void limitRate(int nodeId, String setting, long bytesPerSecond) {
         Objects.requireNonNull(throttleGroups.get(nodeId))
-                .writeSetting(
-                        "blkio.throttle.write_bps_device", getDisk(nodeId).readDeviceNumber() + " " + bytesPerSecond);
+                .writeSetting(setting, getDisk(nodeId).readDeviceNumber() + " " + bytesPerSecond);
     }
 }

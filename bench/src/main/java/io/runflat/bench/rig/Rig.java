@@ -147,7 +147,7 @@ public final class Rig {
     private void isolateNodes(LocalCluster cluster, ClusterOptions clusterOptions) {
         double replicaFraction = (double) load.getReplicationFactor(options.brokerCount) / options.brokerCount;
         long brokerDiskBytes = options.diskBytes.orElse(
-                MIN_BROKER_DISK_BYTES + (long) (DISK_SIZE_FACTOR * replicaFraction * load.estimateProducedBytes()));
+                MIN_BROKER_DISK_BYTES + (long) (DISK_SIZE_FACTOR * replicaFraction * load.estimateStoredBytes()));
         long requiredBytes = options.brokerCount * brokerDiskBytes + options.controllerCount * CONTROLLER_DISK_BYTES;
         long freeBytes = cluster.getDirectory().toFile().getUsableSpace();
         if (requiredBytes > freeBytes) {

@@ -10,6 +10,7 @@ import io.runflat.bench.report.Measurements;
 import io.runflat.bench.report.RunReport;
 import io.runflat.bench.report.Traffic;
 import io.runflat.bench.report.Verdict;
+import io.runflat.bench.report.WindowEffects;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ class ComparisonOutputTest {
             LATENCY,
             List.of(new Measurements.WindowLatency("stall", PartitionClass.LEADS, LATENCY, 7)),
             List.of(new Measurements.Window("stall", 1, 2)),
+            List.of(new WindowEffects("stall", 1, 2, 1, 0, 3 << 20, 0)),
             List.of(new Measurements.Second(1, 100, LATENCY), new Measurements.Second(2, 0, Latency.EMPTY)),
             0,
             List.of("late sends"));
@@ -40,7 +42,8 @@ class ComparisonOutputTest {
                         "| runflat | 1 | passed, generator limited | 50 | 5.0 | 20.0 | 30.0 | 2,040 | 0 | 100.00 | 1.50 | - |")
                 .contains("| kafka | 1 | violations: {LOST_RECORD=3} | - | - |")
                 .contains("| kafka | 2 | did not complete | - | - |")
-                .contains("| stall | led by the faulty broker | runflat | 1 | 5.0 | 20.0 | 30.0 | 2,040 | 7.0 |");
+                .contains("| stall | led by the faulty broker | runflat | 1 | 5.0 | 20.0 | 30.0 | 2,040 | 7.0 |")
+                .contains("| stall | runflat | 1 | 1.0 | 2 | 1 | 0 | 3 | - |");
     }
 
     @Test

@@ -23,14 +23,18 @@ class LatencyRecorderTest {
     void assignPartitions() {
         clock.scheduleMeasurement(100, Duration.ofSeconds(1));
         windows.setAssignments(List.of(
-                new Assignment(1, List.of(1, 2)), new Assignment(2, List.of(2, 1)), new Assignment(3, List.of(3, 2))));
+                new Assignment(1, List.of(1, 2), List.of()),
+                new Assignment(2, List.of(2, 1), List.of()),
+                new Assignment(3, List.of(3, 2), List.of())));
     }
 
     @Test
     void classifiesByTheAssignmentBeforeTheFault() {
         windows.openWindow("stall", List.of(1), 200);
         windows.setAssignments(List.of(
-                new Assignment(2, List.of(1, 2)), new Assignment(2, List.of(2, 1)), new Assignment(1, List.of(1, 2))));
+                new Assignment(2, List.of(1, 2), List.of()),
+                new Assignment(2, List.of(2, 1), List.of()),
+                new Assignment(1, List.of(1, 2), List.of())));
         List.of(0, 1, 1, 2, 2, 2).forEach(partition -> recorder.recordLatency(partition, 210, 220));
         assertThat(countSamples())
                 .isEqualTo(Map.of(

@@ -82,6 +82,7 @@ class RunReportTest {
                 Latency.EMPTY,
                 List.of(new Measurements.WindowLatency("stall", PartitionClass.LEADS, latency, latencyMs)),
                 List.of(),
+                List.of(),
                 List.of(new Measurements.Second(1, sampleCount, latency)),
                 0,
                 List.of());
