@@ -85,6 +85,6 @@ public final class MetadataChecker {
                     before,
                     after);
         }
-        replicaChecker.checkInSyncReplicas(partitionId);
+        replicaChecker.checkElectionPremises(partitionId);
     }
 }

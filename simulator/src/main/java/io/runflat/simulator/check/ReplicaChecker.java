@@ -2,6 +2,7 @@ package io.runflat.simulator.check;
 
 import static io.runflat.simulator.check.Violations.checkPromise;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -11,6 +12,9 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.simulator.cluster.SimulatedDisk;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.PartitionLog;
 
 /** Checks every replica whenever it changes, and reads what it commits, so that all replicas are compared. */
 public final class ReplicaChecker {
@@ -29,13 +33,58 @@ public final class ReplicaChecker {
         partition.addListener(new Observer(broker, partition));
     }
 
-    /** Checks the premise of a regular election: each ISR member that has not restarted holds all committed data. */
-    public void checkInSyncReplicas(PartitionId partitionId) {
+    /** Checks that no election could lose committed data now, which finds a bug without the faults that expose it. */
+    void checkElectionPremises(PartitionId partitionId) {
         ClusterImage image = cluster.getCommittedImage();
         PartitionInfo info = image.findPartition(partitionId);
-        if (info == null) {
-            return;
+        if (info != null) {
+            checkInSyncReplicas(image, partitionId, info);
+            checkIntactReplicas(image, partitionId, info);
         }
+    }
+
+    /** A recovery election may ignore k - 1 of the n admitted replicas, so at most n - k intact ones may lack data. */
+    private void checkIntactReplicas(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
+        int admittedCount = 0;
+        int incompleteCount = 0;
+        for (int brokerId : info.replicas()) {
+            if (!info.getDirectoryId(brokerId).equals(DirectoryId.NONE)) {
+                admittedCount++;
+                incompleteCount += isIntactButIncomplete(cluster.getBroker(brokerId), image, partitionId, info) ? 1 : 0;
+            }
+        }
+        checkPromise(
+                incompleteCount <= admittedCount - info.recoveryMinInsyncReplicas(),
+                "P6: %d replicas of %s count as intact, but the committed offset %d is not durable on them: %s",
+                incompleteCount,
+                partitionId,
+                history.getLog(partitionId).getEndOffset(),
+                info);
+    }
+
+    /** A damaged disk may keep its directory ID, so it is held to that ID only after its readmission. */
+    private boolean isIntactButIncomplete(
+            SimulatedBroker broker, ClusterImage image, PartitionId partitionId, PartitionInfo info) {
+        Shards shards = broker.findShards();
+        for (SimulatedDisk disk : broker.getDisks()) {
+            DataDirectory directory = broker.findDirectory(disk);
+            if (shards != null
+                    && directory != null
+                    && directory.getId().equals(info.getDirectoryId(broker.getNodeId()))
+                    && (!disk.isDamaged()
+                            || (info.isr().contains(broker.getNodeId()) && isRegistered(broker, image)))) {
+                PartitionLog log = directory
+                        .getLogStore(shards.getShard(partitionId).getIndex())
+                        .findLog(partitionId);
+                return (log == null ? 0 : log.getDurableOffset())
+                        < history.getLog(partitionId).getEndOffset();
+            }
+        }
+        return false;
+    }
+
+    /** A regular election may pick any ISR member, so each one that has not restarted must hold all committed data. */
+    private void checkInSyncReplicas(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
         long committedOffset = history.getLog(partitionId).getEndOffset();
         for (int brokerId : info.isr()) {
             SimulatedBroker broker = cluster.getBroker(brokerId);
@@ -82,7 +131,7 @@ public final class ReplicaChecker {
             }
             checkOffsets();
             log.raiseEndOffset(partition.getHighWatermark());
-            checkInSyncReplicas(partition.getId());
+            checkElectionPremises(partition.getId());
             readOffset = Math.max(readOffset, partition.getLogStartOffset());
             for (long previous = -1; readOffset > previous && readOffset < partition.getHighWatermark(); ) {
                 previous = readOffset;

@@ -46,6 +46,9 @@ public final class FaultInjector {
     public void startFaults() {
         active = !cluster.getConfig().faultTypes().isEmpty();
         cluster.addImageListener(this::followMetadataChange);
+        if (random.nextBoolean()) {
+            storageFaults.varyDiskSpeeds();
+        }
         scheduleNextFault();
     }
 

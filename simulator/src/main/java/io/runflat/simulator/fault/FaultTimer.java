@@ -36,6 +36,10 @@ final class FaultTimer {
         });
     }
 
+    void runAtEndOfFaults(Runnable end) {
+        pendingEnds.add(end);
+    }
+
     void endAllFaults() {
         while (!pendingEnds.isEmpty()) {
             pendingEnds.removeFirst().run();

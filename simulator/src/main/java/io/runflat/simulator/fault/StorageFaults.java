@@ -44,6 +44,18 @@ final class StorageFaults {
         timer.scheduleEnd(() -> disk.setExtraLatencyMs(0));
     }
 
+    /** Keeps durable positions behind received ones for the whole fault phase, without making a directory degraded. */
+    void varyDiskSpeeds() {
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            for (SimulatedDisk disk : broker.getDisks()) {
+                int latencyMs = Randomness.drawLogUniform(random, 1, 150);
+                LOG.info("Slowing {} by up to {} ms", disk, latencyMs);
+                disk.setExtraLatencyMs(latencyMs);
+                timer.runAtEndOfFaults(() -> disk.setExtraLatencyMs(0));
+            }
+        }
+    }
+
     void fillDisk() {
         SimulatedDisk disk = pickDisk();
         LOG.info("Filling {}", disk);
