@@ -21,6 +21,12 @@ public interface LogStore {
     /** Returns whether {@code sizeBytes} may be appended now: memory is available and the disk is not full or failed. */
     boolean hasCapacity(int sizeBytes);
 
+    /**
+     * Like {@link #hasCapacity}, for the one batch with which a follower lets a commit proceed. Uncommitted data can fill
+     * the memory of brokers that wait for each other, so this may exceed the limit while nothing waits for the WAL.
+     */
+    boolean hasReserveCapacity(int sizeBytes);
+
     /** Returns whether the disk keeps up well enough to take more catch-up data beside the live traffic. */
     boolean hasSpareBandwidth();
 

@@ -60,6 +60,10 @@ public final class Follower {
         reportProgress();
     }
 
+    boolean isStopped() {
+        return stopped;
+    }
+
     public void reportProgress() {
         if (stream != null) {
             stream.requestReport(true);
@@ -75,6 +79,8 @@ public final class Follower {
         if (hasMarker) {
             log.appendMarker(epoch);
         }
+        // Also before the batches, since it decides whether the first of them may use the reserve.
+        replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
         boolean appendedAll = length == 0 || (shouldFollow() && appendBatches(batches, index, index + length));
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
         if (!appendedAll) {
@@ -96,7 +102,7 @@ public final class Follower {
                         "Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
             }
             int size = RecordBatches.getSize(batches, index);
-            if (!replica.getStore().hasCapacity(size)) {
+            if (!hasCapacity(size)) {
                 refusedBatchBytes = size;
                 return false;
             }
@@ -176,7 +182,7 @@ public final class Follower {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
-        if (leader != null && shouldFollow() && replica.getStore().hasCapacity(refusedBatchBytes)) {
+        if (leader != null && canMakeProgress()) {
             refusedBatchBytes = 0;
             stream = sessions.subscribe(leader, kind, this, replica);
         } else {
@@ -201,6 +207,21 @@ public final class Follower {
             subscribe(getPreferredSession());
         }
         return stream == null && !stopped;
+    }
+
+    /** Uncommitted data may be what fills the memory, and only the leader's high watermark can release it. */
+    private boolean canMakeProgress() {
+        return shouldFollow() && (hasCapacity(refusedBatchBytes) || hasUncommittedData());
+    }
+
+    /** An ISR member without uncommitted data is what the high watermark waits for, so it may use the reserve. */
+    private boolean hasCapacity(int batchBytes) {
+        return replica.getStore().hasCapacity(batchBytes)
+                || (inIsr && !hasUncommittedData() && replica.getStore().hasReserveCapacity(batchBytes));
+    }
+
+    private boolean hasUncommittedData() {
+        return log.getCommittedOffset() < log.getEndOffset();
     }
 
     /** Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers. */

@@ -70,12 +70,16 @@ final class InboundStream {
         });
     }
 
-    /** Writes no report for a stream that has ended: its log may have changed under another leader. */
+    /** Writes no report for a follower that has stopped: its log may have changed under another leader. */
     void writeEntries(ByteBuf message) {
         queued = false;
         long streamId = subscription.streamId();
         if (!session.hasStream(streamId)) {
             if (unsubscribed && subscriptionSent) {
+                if (accepted && !follower.isStopped()) {
+                    // The follower is out of memory, and frees it only when the leader commits what it has received.
+                    writeReport(message, streamId);
+                }
                 FollowerMessages.writeUnsubscribe(message, streamId);
             }
         } else if (!subscriptionSent) {

@@ -100,6 +100,14 @@ public final class ShardLogStore implements LogStore {
     }
 
     @Override
+    public boolean hasReserveCapacity(int sizeBytes) {
+        return status.getHealth() == DirectoryHealth.HEALTHY
+                && !status.isStopped()
+                && submitter.getUnsyncedBytes() == 0
+                && memory.getBudget().hasReserveCapacity(sizeBytes);
+    }
+
+    @Override
     public boolean hasSpareBandwidth() {
         return status.getHealth() == DirectoryHealth.HEALTHY
                 && memory.getBudget().getPinnedBytes() < config.memory().getPinnedLimitBytes() / 5 * 2

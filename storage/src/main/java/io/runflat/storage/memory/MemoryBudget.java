@@ -35,6 +35,11 @@ public final class MemoryBudget {
         return pinnedBytes.get() + Math.min(sizeBytes, limitBytes / 2) <= limitBytes;
     }
 
+    /** The reserve displaces the tail cache and exceeds the budget by at most a quarter. */
+    public boolean hasReserveCapacity(int sizeBytes) {
+        return pinnedBytes.get() + sizeBytes <= config.budgetBytes() / 4 * 5;
+    }
+
     public Chunk allocateChunk(int capacityBytes, long baseOffset) {
         return new Chunk(allocator.buffer(capacityBytes, capacityBytes), baseOffset);
     }
