@@ -80,12 +80,12 @@ public final class ConvergenceChecker {
         shards.getShard(replicaId.partitionId()).getLoop().execute(() -> {
             Partition partition = broker.findPartition(replicaId.partitionId());
             if (partition != null && !partition.isClosed()) {
-                long offset = Math.max(readOffsets.getOrDefault(replicaId, 0L), partition.getLogStartOffset());
-                for (long previous = -1; offset > previous; ) {
-                    previous = offset;
-                    offset = history.readAndCheck(broker, partition, offset, READ_SIZE);
-                }
-                readOffsets.put(replicaId, offset);
+                history.readWhenReady(broker, partition, readOffsets.getOrDefault(replicaId, 0L), READ_SIZE, offset -> {
+                    if (offset > readOffsets.getOrDefault(replicaId, -1L)) {
+                        readOffsets.put(replicaId, offset);
+                        continueReading(replicaId);
+                    }
+                });
             }
         });
     }

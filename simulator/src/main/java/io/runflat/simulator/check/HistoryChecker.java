@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 
 /** Checks each acknowledgment and each read against all earlier ones and against the contents of the disks. */
@@ -113,6 +115,26 @@ public final class HistoryChecker {
                 partition.getId(),
                 offset);
         return nextOffset[0];
+    }
+
+    /** Like {@link #readAndCheck}, but retries once when the replica signals, before the cache evicts what it loaded. */
+    public void readWhenReady(
+            SimulatedBroker broker, Partition partition, long offset, int maxBytes, LongConsumer callback) {
+        LongSupplier read = () -> partition.isClosed()
+                ? offset
+                : readAndCheck(broker, partition, Math.max(offset, partition.getLogStartOffset()), maxBytes);
+        long nextOffset = read.getAsLong();
+        if (nextOffset > offset || nextOffset >= partition.getHighWatermark() || partition.isClosed()) {
+            callback.accept(nextOffset);
+            return;
+        }
+        partition.addListener(new Runnable() {
+            @Override
+            public void run() {
+                partition.removeListener(this);
+                callback.accept(read.getAsLong());
+            }
+        });
     }
 
     private static void checkContiguity(Partition partition, ByteBuf source, int index, long offset, boolean first) {

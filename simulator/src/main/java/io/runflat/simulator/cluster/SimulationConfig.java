@@ -40,7 +40,8 @@ public record SimulationConfig(
     public static SimulationConfig drawConfig(RandomGenerator random) {
         double faultProbability = Randomness.drawLogUniform(random, 12, 80) / 100.0;
         int topicCount = random.nextInt(1, 3);
-        int partitionsPerTopic = random.nextInt(1, 4);
+        boolean memoryPressure = random.nextInt(16) == 0;
+        int partitionsPerTopic = memoryPressure ? random.nextInt(8, 16) : random.nextInt(1, 4);
         return new SimulationConfig(
                 random.nextInt(3, 6),
                 random.nextInt(1, 4),
@@ -48,8 +49,8 @@ public record SimulationConfig(
                 topicCount,
                 partitionsPerTopic,
                 random.nextInt(3) == 0,
-                topicCount * partitionsPerTopic * Randomness.drawLogUniform(random, 20, 200),
-                Randomness.drawLogUniform(random, 100, 6_000),
+                Math.min(topicCount * partitionsPerTopic, 6) * Randomness.drawLogUniform(random, 20, 200),
+                memoryPressure ? random.nextInt(5_000, 12_000) : Randomness.drawLogUniform(random, 100, 6_000),
                 Randomness.drawLogUniform(random, 100, 5_000),
                 Randomness.drawLogUniform(random, 1 << 10, 1 << 20),
                 random.nextBoolean()
@@ -57,7 +58,7 @@ public record SimulationConfig(
                         : Randomness.drawLogUniform(random, 100, (int) ControllerConfig.DEFAULT_RECOVERY_WAIT_MS),
                 Randomness.drawLogUniform(random, 300, (int) ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS),
                 random.nextBoolean(),
-                drawStorageConfig(random),
+                drawStorageConfig(random, memoryPressure),
                 random.nextInt(5_000, 20_000),
                 Randomness.drawLogUniform(random, 150, 2_000),
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
@@ -74,16 +75,20 @@ public record SimulationConfig(
         return recoveryWaitMs == UNLIMITED_RECOVERY_WAIT_MS;
     }
 
-    private static StorageConfig drawStorageConfig(RandomGenerator random) {
+    /**
+     * Under {@code memoryPressure}, uncommitted data alone can fill the budget. One catch-up window then exceeds the
+     * budget and degrades the directory each time, so the healthy period, which doubles with each relapse, is short.
+     */
+    private static StorageConfig drawStorageConfig(RandomGenerator random, boolean memoryPressure) {
         StorageConfig tiny = StorageConfig.createTiny();
         StorageConfig.Timing timing = tiny.timing();
-        return tiny.withMemoryBudget(tiny.memory().budgetBytes() << random.nextInt(3))
+        return tiny.withMemoryBudget(tiny.memory().budgetBytes() << (memoryPressure ? 0 : random.nextInt(3)))
                 .withTiming(new StorageConfig.Timing(
                         timing.tickMs(),
                         timing.retentionCheckMs(),
                         Randomness.drawLogUniform(random, 200, 10_000),
                         Randomness.drawLogUniform(random, 500, (int) timing.stallTimeoutMs()),
-                        Randomness.drawLogUniform(random, 300, (int) timing.healthyPeriodMs()),
+                        memoryPressure ? 20 : Randomness.drawLogUniform(random, 300, (int) timing.healthyPeriodMs()),
                         timing.producerExpirationMs()));
     }
 }

@@ -70,8 +70,15 @@ public final class ConsumerClient extends SimulatedClient {
             return;
         }
         int maxBytes = finalFetch ? Integer.MAX_VALUE : Randomness.drawLogUniform(random, 64, 1 << 20);
-        long nextOffset = history.readAndCheck(
-                target.getBroker(), partition, Math.max(fetchOffset, partition.getLogStartOffset()), maxBytes);
+        history.readWhenReady(
+                target.getBroker(),
+                partition,
+                fetchOffset,
+                maxBytes,
+                nextOffset -> sendResponse(target, partition, nextOffset, finalFetch));
+    }
+
+    private void sendResponse(ClientConnection target, Partition partition, long nextOffset, boolean finalFetch) {
         boolean reachedEnd = nextOffset >= partition.getHighWatermark();
         target.sendResponse(() -> {
             responseDeadlineMs = 0;
