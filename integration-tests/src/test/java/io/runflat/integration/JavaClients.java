@@ -45,6 +45,10 @@ record JavaClients(String bootstrapServers) {
                 new StringDeserializer());
     }
 
+    KafkaConsumer<String, String> createConsumerWithoutGroup() {
+        return new KafkaConsumer<>(addBootstrapServers(Map.of()), new StringDeserializer(), new StringDeserializer());
+    }
+
     void createTopic(NewTopic topic) throws ExecutionException, InterruptedException {
         try (Admin admin = createAdmin()) {
             admin.createTopics(List.of(topic)).all().get();

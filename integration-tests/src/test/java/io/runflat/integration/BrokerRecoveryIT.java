@@ -1,0 +1,143 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.runflat.bench.LocalFiles;
+import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.bench.cluster.Node;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Lost, old, corrupt and full broker disks. Each test has its own topic and leaves the shared cluster healthy. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class BrokerRecoveryIT {
+    /** The smallest valid budget, so that a few tens of megabytes are read from segments. */
+    private static final int STORAGE_MEMORY_BYTES = 16 << 20;
+
+    private static final int CORRUPT_POSITION = 100_000;
+    private static final Map<String, Object> SINGLE_ATTEMPT = Map.of("enable.idempotence", false, "retries", 0);
+
+    private LocalCluster cluster;
+
+    @BeforeAll
+    void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 1)
+                .setProperty(Node::isBroker, "storage.memory.bytes", Integer.toString(STORAGE_MEMORY_BYTES)));
+    }
+
+    @AfterEach
+    void assertNoNodeHasCrashed() throws IOException {
+        TestCluster.assertNoNodeHasCrashed(cluster);
+    }
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void emptyAndOldDisksCatchUpAndThenHoldTheOnlyCopies() throws Exception {
+        CheckedTopic topic = new CheckedTopic(cluster, "replaced");
+        topic.appendValues(100, 0);
+        cluster.killNode(2);
+        cluster.saveDisk(2);
+        cluster.startNode(2);
+        topic.waitUntilFullyReplicated();
+        topic.appendValues(100, 0);
+
+        cluster.killNode(1);
+        cluster.wipeDisk(1);
+        cluster.startNode(1);
+        topic.waitUntilFullyReplicated();
+        cluster.killNode(2);
+        cluster.restoreDisk(2);
+        cluster.startNode(2);
+        topic.waitUntilFullyReplicated();
+
+        cluster.killAllNodes();
+        cluster.wipeDisk(3);
+        cluster.startAllNodes();
+        topic.assertLogHasAcknowledgedValues();
+        topic.waitUntilFullyReplicated();
+    }
+
+    @Test
+    void corruptSegmentIsNotServedAndIsRepairedFromAPeer() throws Exception {
+        CheckedTopic topic = new CheckedTopic(cluster, "corrupt");
+        topic.appendValues(STORAGE_MEMORY_BYTES / 10_000, 10_000);
+        topic.waitUntilFullyReplicated();
+        Path segment = LocalFiles.listTree(cluster.getNode(1).getDataDirectory()).stream()
+                .filter(file -> file.toString().endsWith(".log") && file.toFile().length() > CORRUPT_POSITION)
+                .findFirst()
+                .orElseThrow();
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            file.seek(CORRUPT_POSITION);
+            int originalByte = file.read();
+            file.seek(CORRUPT_POSITION);
+            file.write(~originalByte);
+
+            topic.assertLogHasAcknowledgedValues();
+
+            file.seek(CORRUPT_POSITION);
+            assertThat(file.read()).as("repaired byte of %s", segment).isEqualTo(originalByte);
+        }
+    }
+
+    @Test
+    void fullDisksRefuseWritesServeReadsAndRecoverWithoutARestart() throws Exception {
+        CheckedTopic topic = new CheckedTopic(cluster, "full");
+        CheckedTopic probe = new CheckedTopic(cluster, "full-probe");
+        topic.appendValues(100, 0);
+        cluster.getBrokerIds().forEach(id -> cluster.writeFaults(id, Map.of("disk", "full")));
+        // A node polls its fault control file, so the first writes may still succeed.
+        assertThatThrownBy(() -> repeatWrites("full-probe"))
+                .cause()
+                .isInstanceOf(RetriableException.class)
+                .isNotInstanceOf(TimeoutException.class);
+        topic.assertLogHasAcknowledgedValues();
+
+        cluster.getBrokerIds().forEach(cluster::clearFaults);
+        topic.appendValues(100, 0);
+        topic.assertLogHasAcknowledgedValues();
+        probe.waitUntilFullyReplicated();
+    }
+
+    @Test
+    void leaderRefusesWritesWhileBothFollowersAreDown() throws Exception {
+        CheckedTopic topic = new CheckedTopic(cluster, "alone");
+        topic.appendValues(100, 0);
+        topic.waitUntilFullyReplicated();
+        cluster.killNodes(List.of(2, 3));
+
+        assertThatThrownBy(() -> new JavaClients(cluster.getNode(1).getAddress())
+                        .produceValues("alone", List.of("refused"), SINGLE_ATTEMPT))
+                .hasCauseInstanceOf(NotEnoughReplicasException.class);
+
+        cluster.startAllNodes();
+        topic.appendValues(100, 0);
+        topic.assertLogHasAcknowledgedValues();
+        topic.waitUntilFullyReplicated();
+    }
+
+    private void repeatWrites(String topic) throws Exception {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            new JavaClients(cluster.getBootstrapServers()).produceValues(topic, List.of("probe"), SINGLE_ATTEMPT);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.bench.Waits;
+import io.runflat.bench.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+
+/** A topic with one partition on all brokers, the first as its preferred leader, and its acknowledged values. */
+final class CheckedTopic {
+    private static final int DESCRIBE_TIMEOUT_MS = 2000;
+
+    private final JavaClients clients;
+    private final String name;
+    private final List<String> acknowledgedValues = new ArrayList<>();
+
+    CheckedTopic(LocalCluster cluster, String name) throws ExecutionException, InterruptedException {
+        this.clients = new JavaClients(cluster.getBootstrapServers());
+        this.name = name;
+        clients.createTopic(new NewTopic(name, Map.of(0, cluster.getBrokerIds())));
+    }
+
+    void appendValues(int valueCount, int paddingLength) throws ExecutionException, InterruptedException {
+        List<String> values = IntStream.range(acknowledgedValues.size(), acknowledgedValues.size() + valueCount)
+                .mapToObj(offset -> name + offset + "-".repeat(paddingLength))
+                .toList();
+        clients.produceValues(name, values, Map.of());
+        acknowledgedValues.addAll(values);
+    }
+
+    void assertLogHasAcknowledgedValues() {
+        List<String> values = new ArrayList<>();
+        TopicPartition partition = new TopicPartition(name, 0);
+        try (KafkaConsumer<String, String> consumer = clients.createConsumerWithoutGroup()) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            Waits.waitUntil(JavaClients.TIMEOUT, () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+                return values.size() >= acknowledgedValues.size();
+            });
+            assertThat(consumer.endOffsets(List.of(partition)))
+                    .containsEntry(partition, (long) acknowledgedValues.size());
+        }
+        assertThat(values.size()).as("record count of %s", name).isEqualTo(acknowledgedValues.size());
+        IntStream.range(0, values.size())
+                .forEach(offset -> assertThat(values.get(offset)).isEqualTo(acknowledgedValues.get(offset)));
+    }
+
+    /** Waits until the preferred replica leads and all replicas are in sync. */
+    void waitUntilFullyReplicated() {
+        try (Admin admin = clients.createAdmin()) {
+            assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> isFullyReplicated(admin)))
+                    .as("%s is fully replicated", name)
+                    .isTrue();
+        }
+    }
+
+    private boolean isFullyReplicated(Admin admin) {
+        try {
+            TopicPartitionInfo info = admin.describeTopics(
+                            List.of(name), new DescribeTopicsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                    .allTopicNames()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join()
+                    .get(name)
+                    .partitions()
+                    .getFirst();
+            return info.replicas().getFirst().equals(info.leader())
+                    && info.isr().size() == info.replicas().size();
+        } catch (CompletionException _) {
+            return false;
+        }
+    }
+}

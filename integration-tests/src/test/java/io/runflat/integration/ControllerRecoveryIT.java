@@ -1,0 +1,77 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.bench.LocalFiles;
+import io.runflat.bench.Waits;
+import io.runflat.bench.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Lost and old controller disks. A restarted broker shows what the controllers hold, since it loads their metadata. */
+@Timeout(300)
+class ControllerRecoveryIT {
+    private static final int BROKER_ID = 1;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void emptyAndOldDisksCatchUpAndFormTheQuorumWithoutTheThirdController() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 3))) {
+            cluster.killNode(1002);
+            cluster.saveDisk(1002);
+            cluster.startNode(1002);
+            CheckedTopic earlierTopic = new CheckedTopic(cluster, "earlier");
+            earlierTopic.appendValues(100, 0);
+
+            cluster.killNode(1001);
+            cluster.wipeDisk(1001);
+            cluster.startNode(1001);
+            cluster.killNode(1002);
+            cluster.restoreDisk(1002);
+            cluster.startNode(1002);
+
+            cluster.killNodes(List.of(1001, 1003));
+            cluster.startNode(1001);
+            CheckedTopic laterTopic = new CheckedTopic(cluster, "later");
+            laterTopic.appendValues(100, 0);
+            cluster.killNode(BROKER_ID);
+            cluster.startNode(BROKER_ID);
+            earlierTopic.assertLogHasAcknowledgedValues();
+            laterTopic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    @Test
+    void wipingAllControllersDeletesNoBrokerData() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 3))) {
+            List<Integer> controllerIds = cluster.getControllerIds();
+            CheckedTopic topic = new CheckedTopic(cluster, "retained");
+            topic.appendValues(100, 0);
+            cluster.killNodes(controllerIds);
+            controllerIds.forEach(cluster::saveDisk);
+            controllerIds.forEach(cluster::wipeDisk);
+            cluster.startNodes(controllerIds);
+            topic.assertLogHasAcknowledgedValues();
+
+            cluster.killNode(BROKER_ID);
+            Path dataDirectory = cluster.getNode(BROKER_ID).getDataDirectory();
+            List<Path> files = LocalFiles.listTree(dataDirectory);
+            cluster.launchNode(BROKER_ID);
+            Waits.waitUntil(JavaClients.TIMEOUT, () -> cluster.findExitCode(BROKER_ID).isPresent());
+            assertThat(cluster.findExitCode(BROKER_ID)).contains(1);
+            assertThat(cluster.readLog(BROKER_ID)).contains("it has formation ID");
+            assertThat(LocalFiles.listTree(dataDirectory)).containsAll(files);
+
+            cluster.killNodes(controllerIds);
+            controllerIds.forEach(cluster::restoreDisk);
+            cluster.startAllNodes();
+            topic.assertLogHasAcknowledgedValues();
+        }
+    }
+}
