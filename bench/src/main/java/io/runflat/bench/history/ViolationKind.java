@@ -26,6 +26,8 @@ public enum ViolationKind {
     LOST_COMMIT,
     /** A group's offset is above everything that the group read. */
     INVENTED_COMMIT,
+    /** A send failed with an error that clients do not retry. */
+    NON_RETRIABLE_ERROR,
     /** After all faults had ended, writes, reads or commits made no progress. */
     UNAVAILABLE,
     /** A node of a local cluster exited although no fault stopped it. */

@@ -3,6 +3,7 @@ package io.runflat.bench.load;
 import io.runflat.bench.Units;
 import io.runflat.bench.history.History;
 import io.runflat.bench.history.RecordFormat;
+import io.runflat.bench.history.ViolationKind;
 import io.runflat.bench.latency.LatencyRecorder;
 import io.runflat.bench.latency.RunClock;
 import java.nio.ByteBuffer;
@@ -14,6 +15,8 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +169,9 @@ final class LoadProducer {
 
     private void recordFailure(Exception error) {
         context.clients().recordError("produce", error);
+        if (error instanceof ApiException && !(error instanceof RetriableException)) {
+            history.getViolations().addViolation(ViolationKind.NON_RETRIABLE_ERROR, error.toString());
+        }
         failedCount.increment();
     }
 }
