@@ -12,6 +12,7 @@ import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ public final class Controller {
         this.log = log;
         this.random = random;
         this.onFatalError = onFatalError;
-        this.status = new ControllerStatus(ControllerStatus.Role.STANDBY, 0, config.clusterId(), 0, 0);
+        this.status = new ControllerStatus(ControllerStatus.Role.STANDBY, 0, config.clusterId(), 0, 0, null);
         this.heartbeats = new HeartbeatService(this::handleHeartbeat, this::handleHeartbeatDisconnect);
         this.requests = new RequestService(loop, feed, this::handleRequest);
     }
@@ -107,9 +108,18 @@ public final class Controller {
             recordBrokerVersion(heartbeat.knownVersion());
             if (active != null && broker != null) {
                 active.handleHeartbeat(broker);
+                return grantLease(heartbeat);
             }
         }
         return status;
+    }
+
+    /** The lease ends a third before the session, which covers clock drift and the granularity of the session timer. */
+    private ControllerStatus grantLease(Heartbeat heartbeat) {
+        long expiryNanos = heartbeat.sendTimeNanos() + TimeUnit.MILLISECONDS.toNanos(config.sessionTimeoutMs() * 2 / 3);
+        return active == null
+                ? status
+                : status.addLease(new ControllerStatus.Lease(expiryNanos, active.getAppendedVersion()));
     }
 
     private void handleHeartbeatDisconnect(Heartbeat.BrokerStatus broker) {
@@ -175,7 +185,7 @@ public final class Controller {
             role = ControllerStatus.Role.OUTDATED;
         }
         boolean roleChanged = role != status.role();
-        status = new ControllerStatus(role, term, config.clusterId(), formationId, committed.getVersion());
+        status = new ControllerStatus(role, term, config.clusterId(), formationId, committed.getVersion(), null);
         if (roleChanged) {
             heartbeats.broadcastStatus(status);
         }

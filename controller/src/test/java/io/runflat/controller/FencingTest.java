@@ -45,6 +45,26 @@ class FencingTest {
     }
 
     @Test
+    void endsTheLeaseBeforeFencingAndRenewsItOnlyOnceTheMissedMetadataIsApplied() {
+        TestBroker broker = cluster.getBroker(1);
+        cluster.scheduler.runForMs(3_000);
+        assertThat(broker.hasLease()).isTrue();
+
+        TestCluster.VOTERS.values().forEach(voter -> cluster.network.blockLink(broker.endpoint, voter));
+        cluster.waitUntil(() -> !broker.hasLease(), 1_100);
+        assertThat(cluster.isFenced(1)).isFalse();
+
+        broker.applyDelayMs = 10_000;
+        cluster.waitUntil(() -> cluster.isFenced(1), 1_000);
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(5_000);
+        assertThat(broker.hasLease()).isFalse();
+
+        broker.applyDelayMs = 0;
+        cluster.waitUntil(broker::hasLease, 20_000);
+    }
+
+    @Test
     void keepsMinimumIsrWhenTwoOfThreeBrokersAreFenced() {
         cluster.getBroker(2).process.pause();
         cluster.getBroker(3).process.pause();

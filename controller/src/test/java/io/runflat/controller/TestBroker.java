@@ -6,6 +6,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.controller.client.BrokerIdentity;
 import io.runflat.controller.client.BrokerLifecycle;
+import io.runflat.controller.client.MetadataListener;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class TestBroker {
     final List<String> fatalErrors = new ArrayList<>();
     private final int brokerId;
     private long lastVersion;
+    private long leaseExpiryNanos;
     long applyDelayMs;
 
     TestBroker(TestCluster cluster, int brokerId, String clusterId, Endpoint endpoint, TestDirectory directory) {
@@ -38,10 +40,23 @@ final class TestBroker {
                 List.of(directory),
                 cluster.scheduler.createRandom(),
                 fatalErrors::add);
-        serving = lifecycle.start(List.of((image, onApplied) -> {
-            checkListenerContract(image);
-            cluster.scheduler.scheduleMs(applyDelayMs, onApplied);
+        leaseExpiryNanos = process.getMonotonicNanos();
+        serving = lifecycle.start(List.of(new MetadataListener() {
+            @Override
+            public void applyImage(ClusterImage image, Runnable onApplied) {
+                checkListenerContract(image);
+                cluster.scheduler.scheduleMs(applyDelayMs, onApplied);
+            }
+
+            @Override
+            public void renewLease(long expiryNanos) {
+                leaseExpiryNanos = expiryNanos;
+            }
         }));
+    }
+
+    boolean hasLease() {
+        return process.getMonotonicNanos() - leaseExpiryNanos < 0;
     }
 
     private void checkListenerContract(ClusterImage image) {

@@ -86,6 +86,11 @@ final class FakeReplica implements Partition {
     }
 
     @Override
+    public boolean isLeadershipConfirmed() {
+        return info.leader() == brokerId;
+    }
+
+    @Override
     public boolean isMarkerCommitted() {
         return info.leader() == brokerId && markerCommitted;
     }

@@ -83,7 +83,8 @@ class BrokerRecoveryIT {
         topic.appendValues(STORAGE_MEMORY_BYTES / 10_000, 10_000);
         topic.waitUntilFullyReplicated();
         Path segment = LocalFiles.listTree(cluster.getNode(1).getDataDirectory()).stream()
-                .filter(file -> file.toString().endsWith(".log") && file.toFile().length() > CORRUPT_POSITION)
+                .filter(file ->
+                        file.toString().endsWith(".log") && file.toFile().length() > CORRUPT_POSITION)
                 .findFirst()
                 .orElseThrow();
         try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {

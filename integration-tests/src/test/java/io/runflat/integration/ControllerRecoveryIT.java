@@ -63,7 +63,8 @@ class ControllerRecoveryIT {
             Path dataDirectory = cluster.getNode(BROKER_ID).getDataDirectory();
             List<Path> files = LocalFiles.listTree(dataDirectory);
             cluster.launchNode(BROKER_ID);
-            Waits.waitUntil(JavaClients.TIMEOUT, () -> cluster.findExitCode(BROKER_ID).isPresent());
+            Waits.waitUntil(
+                    JavaClients.TIMEOUT, () -> cluster.findExitCode(BROKER_ID).isPresent());
             assertThat(cluster.findExitCode(BROKER_ID)).contains(1);
             assertThat(cluster.readLog(BROKER_ID)).contains("it has formation ID");
             assertThat(LocalFiles.listTree(dataDirectory)).containsAll(files);

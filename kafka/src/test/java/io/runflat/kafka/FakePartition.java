@@ -35,6 +35,7 @@ final class FakePartition implements Partition, EpochHistory {
     ReadStatus readStatus = ReadStatus.OK;
     boolean autoCommit = true;
     boolean markerCommitted = true;
+    boolean leadershipConfirmed = true;
     boolean leadershipExpected;
     boolean lookupsStalled;
     boolean closed;
@@ -99,6 +100,11 @@ final class FakePartition implements Partition, EpochHistory {
     @Override
     public boolean isLeadershipExpected() {
         return leadershipExpected;
+    }
+
+    @Override
+    public boolean isLeadershipConfirmed() {
+        return leadershipConfirmed;
     }
 
     @Override

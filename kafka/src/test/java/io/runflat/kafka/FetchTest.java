@@ -211,6 +211,17 @@ class FetchTest {
     }
 
     @Test
+    void servesNothingWhileTheLeadershipIsUnconfirmed() {
+        addBatches(0, 10);
+        partition.leadershipConfirmed = false;
+        client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
+
+        PartitionData result = receiveResults().getFirst();
+        assertThat(getError(result)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(listOffsets(result)).isEmpty();
+    }
+
+    @Test
     void waitsForAnExpectedLeadership() {
         addBatches(0, 10);
         broker.setLeader(topic, 0, 2, 5);

@@ -24,6 +24,12 @@ public interface Partition {
     /** Returns {@link PartitionError#NONE} if this replica leads in {@code leaderEpoch}, which may be {@link #ANY_EPOCH}. */
     PartitionError checkLeader(int leaderEpoch);
 
+    /**
+     * Returns whether this replica leads and has recent evidence that it was not replaced: the broker's lease from the
+     * controller, or responses from the whole ISR. Without it, the topic may have been deleted and recreated.
+     */
+    boolean isLeadershipConfirmed();
+
     /** Returns whether a handover is about to make this replica the leader, so that a request should wait briefly. */
     boolean isLeadershipExpected();
 

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** A broker's storage and replication on a simulated disk and network. */
 final class TestBroker {
@@ -113,6 +114,10 @@ final class TestBroker {
 
     void applyImage(ClusterImage image) {
         manager.applyImage(image, () -> {});
+    }
+
+    void grantLease(long durationMs) {
+        manager.renewLease(process.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(durationMs));
     }
 
     Partition getPartition() {

@@ -205,12 +205,20 @@ public final class BrokerLifecycle {
                             publisher.getAppliedImage().version(),
                             shutdown.isStarted(),
                             directories.getStatuses());
-            return new Heartbeat(verifier.getFormationId(), getKnownVersion(), status);
+            return new Heartbeat(
+                    verifier.getFormationId(),
+                    getKnownVersion(),
+                    status,
+                    loop.getClock().getMonotonicNanos());
         }
 
         @Override
         public boolean acceptController(int nodeId, ControllerStatus status) {
-            return verifier.acceptController(nodeId, status);
+            boolean accepted = verifier.acceptController(nodeId, status);
+            if (accepted && status.lease() != null) {
+                publisher.offerLease(status.lease());
+            }
+            return accepted;
         }
 
         @Override

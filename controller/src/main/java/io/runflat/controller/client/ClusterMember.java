@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What a broker adds to a {@link ControllerClient}. The defaults describe a tool that only sends requests. */
 interface ClusterMember {
     default Heartbeat createHeartbeat() {
-        return new Heartbeat(0, 0, null);
+        return new Heartbeat(0, 0, null, 0);
     }
 
     /** Called for each status of a controller that leads the log. Returns whether that controller may be used. */

@@ -2,8 +2,10 @@ package io.runflat.controller.client;
 
 import io.runflat.common.EventLoop;
 import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.metadata.ClusterImage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes images to the listeners, one at a time: entries that arrive while one is being applied go into the next.
@@ -16,6 +18,7 @@ final class ImagePublisher {
     private final Runnable onImageApplied;
     private List<MetadataListener> listeners = List.of();
     private boolean applying;
+    private ControllerStatus.@Nullable Lease pendingLease;
     private volatile ClusterImage appliedImage = ClusterImage.EMPTY;
 
     ImagePublisher(EventLoop loop, CommittedMetadata metadata, BrokerDirectories directories, Runnable onImageApplied) {
@@ -44,9 +47,26 @@ final class ImagePublisher {
         Runnable countDown = new Countdown(listeners.size() + 1, () -> {
             applying = false;
             appliedImage = image;
+            publishLease();
             onImageApplied.run();
         });
         listeners.forEach(listener -> listener.applyImage(image, () -> loop.execute(countDown)));
         loop.execute(countDown);
+    }
+
+    /** A waiting lease is kept while it is valid, since a steady stream of entries would outrun each newer one. */
+    void offerLease(ControllerStatus.Lease lease) {
+        if (pendingLease == null || loop.getClock().getMonotonicNanos() - pendingLease.expiryNanos() >= 0) {
+            pendingLease = lease;
+        }
+        publishLease();
+    }
+
+    private void publishLease() {
+        if (pendingLease != null && pendingLease.requiredVersion() <= appliedImage.version()) {
+            long expiryNanos = pendingLease.expiryNanos();
+            pendingLease = null;
+            listeners.forEach(listener -> listener.renewLease(expiryNanos));
+        }
     }
 }

@@ -11,4 +11,10 @@ public interface MetadataListener {
      * @param onApplied to run on any thread once the image is in effect
      */
     void applyImage(ClusterImage image, Runnable onApplied);
+
+    /**
+     * Called on the control event loop. Until {@code expiryNanos} on the monotonic clock, the applied images reflect
+     * every admin request that has completed.
+     */
+    default void renewLease(long expiryNanos) {}
 }

@@ -1,9 +1,21 @@
 package io.runflat.controller.protocol;
 
 import io.runflat.common.codec.MessageCodec;
+import org.jspecify.annotations.Nullable;
 
-/** A controller's role and the metadata that it has committed. {@code formationId} is 0 before the cluster has formed. */
-public record ControllerStatus(Role role, long term, String clusterId, long formationId, long metadataVersion) {
+/**
+ * A controller's role and the metadata that it has committed.
+ *
+ * @param formationId 0 before the cluster has formed
+ * @param lease present in the active controller's response to a broker's heartbeat
+ */
+public record ControllerStatus(
+        Role role,
+        long term,
+        String clusterId,
+        long formationId,
+        long metadataVersion,
+        @Nullable Lease lease) {
     public static final MessageCodec<ControllerStatus> CODEC = MessageCodec.create(ControllerStatus.class);
 
     public enum Role {
@@ -11,5 +23,15 @@ public record ControllerStatus(Role role, long term, String clusterId, long form
         ACTIVE,
         /** Leads the log, but a broker has seen newer metadata: it was deposed, or the quorum has lost entries. */
         OUTDATED
+    }
+
+    /**
+     * The broker is not fenced for silence before {@code expiryNanos} on its own monotonic clock. Until then, no admin
+     * request after {@code requiredVersion} completes before the broker has applied it.
+     */
+    public record Lease(long expiryNanos, long requiredVersion) {}
+
+    public ControllerStatus addLease(Lease newLease) {
+        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, newLease);
     }
 }

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param formationId the formation that the sender belongs to, or 0
  * @param knownVersion the highest metadata version that the sender or one of its directories has seen
  * @param broker present once the sender is a registered broker
+ * @param sendTimeNanos on the sender's monotonic clock
  */
 public record Heartbeat(
-        long formationId, long knownVersion, @Nullable BrokerStatus broker) {
+        long formationId, long knownVersion, @Nullable BrokerStatus broker, long sendTimeNanos) {
     public static final MessageCodec<Heartbeat> CODEC = MessageCodec.create(Heartbeat.class);
 
     /**

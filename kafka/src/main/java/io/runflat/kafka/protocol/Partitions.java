@@ -21,9 +21,11 @@ public final class Partitions {
 
     /** Any negative {@code leaderEpoch} means that the client does not know the epoch. */
     public static Errors checkLeader(Partition partition, int leaderEpoch) {
-        return partition.isClosed()
-                ? Errors.NOT_LEADER_OR_FOLLOWER
-                : convertError(partition.checkLeader(Math.max(leaderEpoch, Partition.ANY_EPOCH)));
+        if (partition.isClosed()) {
+            return Errors.NOT_LEADER_OR_FOLLOWER;
+        }
+        Errors error = convertError(partition.checkLeader(Math.max(leaderEpoch, Partition.ANY_EPOCH)));
+        return error == Errors.NONE && !partition.isLeadershipConfirmed() ? Errors.NOT_LEADER_OR_FOLLOWER : error;
     }
 
     /** Returns where the leader's log stops agreeing with a log whose last epoch is {@code epoch}, or null if unknown. */

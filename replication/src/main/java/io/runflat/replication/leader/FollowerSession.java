@@ -26,6 +26,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private static final int MAX_MESSAGE_BYTES = 512 * 1024;
     private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
     private static final long KEEP_ALIVE_INTERVAL_MS = 500;
+    private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * KEEP_ALIVE_INTERVAL_MS);
     private static final long SILENCE_TIMEOUT_MS = 10_000;
     private static final long MAX_LAG_TIMEOUT_MS = 5_000;
     private static final int LAG_TIMEOUT_PER_DELAY = 8;
@@ -46,6 +47,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private long expectedBytes;
     private long acknowledgmentDelayNanos;
     private long lastSendNanos;
+    private long lastEchoedSendNanos;
     private long lastSendMs;
     private long lastReceiveMs;
     private boolean closed;
@@ -58,6 +60,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
         this.creditBytes = kind.getWindowBytes();
         this.lastSendNanos = getNanos();
+        this.lastEchoedSendNanos = lastSendNanos - RECENT_RESPONSE_NANOS;
         this.lastSendMs = shard.getTimeMs();
         this.lastReceiveMs = shard.getTimeMs();
         shard.getTicker().createTask(this::onTick).activate();
@@ -71,6 +74,11 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     long getLagTimeoutMs() {
         long delayMs = TimeUnit.NANOSECONDS.toMillis(LAG_TIMEOUT_PER_DELAY * acknowledgmentDelayNanos);
         return Math.min(LagDetector.BASE_TIMEOUT_MS + delayMs, MAX_LAG_TIMEOUT_MS);
+    }
+
+    /** Counts from the send time that the follower echoed, so a response that waited out a pause is not recent. */
+    boolean hasRecentResponse() {
+        return getNanos() - lastEchoedSendNanos < RECENT_RESPONSE_NANOS;
     }
 
     void addExpectedBytes(int byteCount) {
@@ -156,6 +164,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     public void onHeader(long echoedTimeNanos, int grantedBytes) {
         creditBytes += grantedBytes;
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
+            lastEchoedSendNanos = echoedTimeNanos;
             // Clamped, so that one pause of the follower does not raise its timeout by much.
             long sampleNanos =
                     Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getLagTimeoutMs()));

@@ -118,6 +118,18 @@ final class FollowerStreams {
         return busy;
     }
 
+    /** Returns whether the ISR has k members and all its followers are subscribed on responsive sessions. */
+    boolean isFollowedByIsr() {
+        for (ReplicaProgress follower : replicaSet.getReplicas()) {
+            if (follower.inIsr
+                    && follower.brokerId != replica.getShard().getBrokerId()
+                    && (follower.stream == null || !follower.stream.getSession().hasRecentResponse())) {
+                return false;
+            }
+        }
+        return replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
+    }
+
     private static long getLagTimeoutMs(ReplicaProgress follower) {
         if (follower.stream != null) {
             return follower.stream.getSession().getLagTimeoutMs();

@@ -69,6 +69,10 @@ public final class Leader {
         return markerCommitted;
     }
 
+    public boolean isFollowedByIsr() {
+        return streams.isFollowedByIsr();
+    }
+
     /** Returns whether new appends should wait, so that none is in doubt when the leadership moves. */
     public boolean isDraining() {
         return handoverTarget != PartitionInfo.NO_BROKER && shard.getTimeMs() < drainDeadlineMs;

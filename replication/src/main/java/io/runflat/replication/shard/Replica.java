@@ -168,6 +168,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+    public boolean isLeadershipConfirmed() {
+        return leader != null && (state.getShard().hasLease() || leader.isFollowedByIsr());
+    }
+
+    @Override
     public boolean isLeadershipExpected() {
         return !closed && state.getInfo().handoverTarget() == state.getShard().getBrokerId();
     }

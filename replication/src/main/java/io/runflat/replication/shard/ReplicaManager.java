@@ -56,6 +56,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
     }
 
     @Override
+    public void renewLease(long expiryNanos) {
+        shards.forEach(shard -> shard.renewLease(expiryNanos));
+    }
+
+    @Override
     public List<? extends Shard> getShards() {
         return shards;
     }

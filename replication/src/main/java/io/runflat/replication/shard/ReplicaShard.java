@@ -71,6 +71,11 @@ final class ReplicaShard implements Shard {
                 connection -> new RepairService(loop, connection, this::findLog));
     }
 
+    /** Thread-safe. */
+    void renewLease(long expiryNanos) {
+        context.renewLease(expiryNanos);
+    }
+
     @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
     void applyImage(ClusterImage image) {
         ClusterImage previous = context.getImage();

@@ -18,10 +18,12 @@ public final class ShardContext {
     private final CoalescedTask notification;
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
+    private volatile long leaseExpiryNanos;
 
     public ShardContext(int brokerId, EventLoop loop) {
         this.brokerId = brokerId;
         this.loop = loop;
+        this.leaseExpiryNanos = loop.getClock().getMonotonicNanos();
         this.ticker = new Ticker(loop);
         this.notification = new CoalescedTask(loop, this::notifyListeners);
     }
@@ -52,6 +54,16 @@ public final class ShardContext {
     /** See {@link Ticker}. */
     public long getTimeMs() {
         return ticker.getTimeMs();
+    }
+
+    /** Thread-safe. */
+    public void renewLease(long expiryNanos) {
+        leaseExpiryNanos = expiryNanos;
+    }
+
+    /** Reads the clock and not the ticker, because a pause of this process must end the lease. */
+    public boolean hasLease() {
+        return loop.getClock().getMonotonicNanos() - leaseExpiryNanos < 0;
     }
 
     public ClusterImage getImage() {
