@@ -15,9 +15,12 @@ public final class Chunk {
     private final ByteBuf buffer;
     private final ByteBuffer view;
     private final long baseOffset;
-    private int[] indexedPositions = new int[4];
+    /** Parallel arrays. The offsets are kept here because reading them from the batches would miss the CPU cache. */
+private int[] indexedPositions = new int[4];
+private long[] indexedOffsets = new long[4];
     private int indexedCount;
     private int lastBatchPosition;
+private long lastBatchOffset;
     private int sizeBytes;
     private long endOffset;
     private long maxTimestampMs = Long.MIN_VALUE;
@@ -66,13 +69,17 @@ public final class Chunk {
 
     public void appendBatch(ByteBuf source, int index, int length) {
         buffer.setBytes(sizeBytes, source, index, length);
+        long batchOffset = RecordBatches.getBaseOffset(source, index);
         if (indexedCount == 0 || sizeBytes - indexedPositions[indexedCount - 1] >= INDEX_INTERVAL_BYTES) {
             if (indexedCount == indexedPositions.length) {
                 indexedPositions = Arrays.copyOf(indexedPositions, 2 * indexedCount);
+indexedOffsets = Arrays.copyOf(indexedOffsets, 2 * indexedCount);
             }
-            indexedPositions[indexedCount++] = sizeBytes;
+            indexedPositions[indexedCount] = sizeBytes;
+            indexedOffsets[indexedCount++] = batchOffset;
         }
         lastBatchPosition = sizeBytes;
+        lastBatchOffset = batchOffset;
         sizeBytes += length;
         endOffset = RecordBatches.getEndOffset(source, index);
         maxTimestampMs = Math.max(maxTimestampMs, RecordBatches.getMaxTimestamp(source, index));
@@ -83,20 +90,14 @@ public final class Chunk {
         if (offset >= endOffset) {
             return sizeBytes;
         }
-        if (offset >= RecordBatches.getBaseOffset(buffer, lastBatchPosition)) {
+        if (offset >= lastBatchOffset) {
             return lastBatchPosition;
         }
-        int low = 0;
-        int high = indexedCount - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (RecordBatches.getBaseOffset(buffer, indexedPositions[middle]) <= offset) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
+        int result = Arrays.binarySearch(indexedOffsets, 0, indexedCount, offset);
+        if (result >= 0) {
+            return indexedPositions[result];
         }
-        int position = indexedPositions[low];
+        int position = indexedPositions[Math.max(0, -result - 2)];
         while (RecordBatches.getEndOffset(buffer, position) <= offset) {
             position += RecordBatches.getSize(buffer, position);
         }
@@ -125,6 +126,7 @@ public final class Chunk {
     void truncateTo(long offset) {
         int newSizeBytes = findPosition(offset);
         lastBatchPosition = findBoundary(newSizeBytes - 1);
+        lastBatchOffset = RecordBatches.getBaseOffset(buffer, lastBatchPosition);
         while (indexedPositions[indexedCount - 1] >= newSizeBytes) {
             indexedCount--;
         }
