@@ -1,7 +1,9 @@
 package io.runflat.kafka;
 
+import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.TopicDefaults;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of the Kafka protocol front end.
@@ -22,8 +24,9 @@ public record KafkaServerConfig(
         long idleTimeoutMs,
         long requestMemoryBytes,
         long responseMemoryBytes,
-        SortedMap<String, BrokerSetting> brokerSettings) {
+        SortedMap<String, BrokerSetting> brokerSettings,
+        SecurityConfig security) {
 
-    /** {@code value} must not be a secret, since every client can read it. */
-    public record BrokerSetting(String value, boolean isDefault) {}
+    /** {@code value} is null for a secret. */
+    public record BrokerSetting(@Nullable String value, boolean isDefault) {}
 }

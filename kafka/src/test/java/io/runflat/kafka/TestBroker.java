@@ -13,12 +13,14 @@ import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
@@ -67,7 +69,13 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     private final List<EmbeddedChannel> channels = new ArrayList<>();
     private long nextProducerId;
 
+    SecurityImage securityImage = SecurityImage.EMPTY;
+
     TestBroker() {
+        this(SecurityConfig.DISABLED);
+    }
+
+    TestBroker(SecurityConfig security) {
         IntStream.rangeClosed(1, 3).forEach(brokerId -> setFenced(brokerId, false));
         KafkaServerConfig config = new KafkaServerConfig(
                 BROKER_ID,
@@ -78,8 +86,10 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
                 IDLE_TIMEOUT_MS,
                 MEMORY_BYTES,
                 MEMORY_BYTES,
-                new TreeMap<>(Map.of("num.partitions", new KafkaServerConfig.BrokerSetting("1", true))));
-        server = new KafkaServer(config, this, this, List.of(), List.of(), decompressionLoop, sessionMemory);
+                new TreeMap<>(Map.of("num.partitions", new KafkaServerConfig.BrokerSetting("1", true))),
+                security);
+        server = new KafkaServer(
+                config, this, this, List.of(), List.of(), decompressionLoop, process.createLoop("sasl"), sessionMemory);
     }
 
     TestClient connectClient() {
@@ -145,7 +155,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
 
     @Override
     public ClusterImage getImage() {
-        return new ClusterImage(1, 1, brokers, topics, topicsByName);
+        return new ClusterImage(1, 1, brokers, topics, topicsByName, securityImage);
     }
 
     @Override

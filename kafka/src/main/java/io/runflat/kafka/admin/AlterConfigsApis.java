@@ -5,12 +5,14 @@ import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +45,20 @@ public final class AlterConfigsApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.ALTER_CONFIGS, 0, 2, AlterConfigsRequestData.class, this::replaceConfigs);
         registry.register(
-                ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, IncrementalAlterConfigsRequestData.class, this::updateConfigs);
+                ApiKeys.ALTER_CONFIGS,
+                0,
+                2,
+                AlterConfigsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::replaceConfigs);
+        registry.register(
+                ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+                0,
+                1,
+                IncrementalAlterConfigsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::updateConfigs);
     }
 
     private void replaceConfigs(AlterConfigsRequestData request, RequestContext context) {
@@ -101,7 +114,14 @@ public final class AlterConfigsApis implements ApiFamily {
             ErrorSink errors = alteration.errors();
             ConfigResource.Type type = ConfigResource.Type.forId(alteration.resourceType());
             TopicInfo topic = shards.getImage().topicsByName().get(alteration.resourceName());
-            if (type == ConfigResource.Type.BROKER) {
+            if (type == ConfigResource.Type.TOPIC
+                    && !context.getPermissions()
+                            .isAllowedOnTopic(AclOperation.ALTER_CONFIGS, alteration.resourceName())) {
+                errors.setTopicRefusal();
+            } else if (type == ConfigResource.Type.BROKER
+                    && !context.getPermissions().isAllowedOnCluster(AclOperation.ALTER_CONFIGS)) {
+                errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);
+            } else if (type == ConfigResource.Type.BROKER) {
                 checkBrokerChanges(alteration);
             } else if (type != ConfigResource.Type.TOPIC) {
                 errors.setError(Errors.INVALID_REQUEST, "Resource type " + type + " is not supported");

@@ -1,12 +1,15 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +38,13 @@ public final class DescribeConfigsApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.DESCRIBE_CONFIGS, 1, 4, DescribeConfigsRequestData.class, this::describeConfigs);
+        registry.register(
+                ApiKeys.DESCRIBE_CONFIGS,
+                1,
+                4,
+                DescribeConfigsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::describeConfigs);
     }
 
     static byte convertSource(TopicConfig.Source source) {
@@ -50,7 +59,7 @@ public final class DescribeConfigsApi implements ApiFamily {
         DescribeConfigsResponseData response = new DescribeConfigsResponseData();
         for (DescribeConfigsResource resource :
                 request.resources().stream().distinct().toList()) {
-            DescribeConfigsResult result = describeResource(resource);
+            DescribeConfigsResult result = describeResource(resource, context.getPermissions());
             List<String> keys = resource.configurationKeys();
             if (keys != null && !keys.isEmpty()) {
                 result.configs().removeIf(entry -> !keys.contains(entry.name()));
@@ -64,7 +73,7 @@ public final class DescribeConfigsApi implements ApiFamily {
         context.sendResponse(response);
     }
 
-    private DescribeConfigsResult describeResource(DescribeConfigsResource resource) {
+    private DescribeConfigsResult describeResource(DescribeConfigsResource resource, Permissions permissions) {
         String name = resource.resourceName();
         DescribeConfigsResult result = new DescribeConfigsResult()
                 .setResourceType(resource.resourceType())
@@ -73,7 +82,12 @@ public final class DescribeConfigsApi implements ApiFamily {
         ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
         ConfigResource.Type type = ConfigResource.Type.forId(resource.resourceType());
         TopicInfo topic = shards.getImage().topicsByName().get(name);
-        if (type == ConfigResource.Type.TOPIC && topic != null) {
+        if (type == ConfigResource.Type.TOPIC && !permissions.isAllowedOnTopic(AclOperation.DESCRIBE_CONFIGS, name)) {
+            errors.setTopicRefusal();
+        } else if (type == ConfigResource.Type.BROKER
+                && !permissions.isAllowedOnCluster(AclOperation.DESCRIBE_CONFIGS)) {
+            errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);
+        } else if (type == ConfigResource.Type.TOPIC && topic != null) {
             for (TopicSetting setting : TopicSetting.values()) {
                 result.configs().add(describeTopicSetting(topic.config(), setting));
             }
@@ -113,6 +127,7 @@ public final class DescribeConfigsApi implements ApiFamily {
                 .setName(name)
                 .setValue(setting.value())
                 .setReadOnly(true)
+                .setIsSensitive(setting.value() == null)
                 .setConfigSource(convertSource(source))
                 .setDocumentation(null);
         addSynonym(entry.synonyms(), name, setting.value(), source);

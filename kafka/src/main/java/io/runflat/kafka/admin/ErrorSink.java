@@ -2,6 +2,7 @@ package io.runflat.kafka.admin;
 
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.kafka.protocol.ControllerErrors;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,19 @@ interface ErrorSink {
 
     default void setOutcome(Outcome outcome) {
         setError(ControllerErrors.convertError(outcome.error()), outcome.message());
+    }
+
+    /** Runs {@code validation}, and reports the exception with which it refuses the element. */
+    default void reportExceptions(Runnable validation) {
+        try {
+            validation.run();
+        } catch (ApiException e) {
+            setError(Errors.forException(e), e.getMessage());
+        }
+    }
+
+    default void setTopicRefusal() {
+        setError(Errors.TOPIC_AUTHORIZATION_FAILED, null);
     }
 
     default void setUnknownTopic(String topicName) {

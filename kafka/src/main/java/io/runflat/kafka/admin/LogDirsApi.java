@@ -1,10 +1,12 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
@@ -39,7 +41,13 @@ public final class LogDirsApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.DESCRIBE_LOG_DIRS, 1, 5, DescribeLogDirsRequestData.class, this::describeLogDirs);
+        registry.register(
+                ApiKeys.DESCRIBE_LOG_DIRS,
+                1,
+                5,
+                DescribeLogDirsRequestData.class,
+                AccessRule.requireClusterOperation(AclOperation.DESCRIBE),
+                this::describeLogDirs);
     }
 
     private void describeLogDirs(DescribeLogDirsRequestData request, RequestContext context) {

@@ -5,6 +5,7 @@ import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
@@ -12,6 +13,7 @@ import io.runflat.kafka.protocol.Partitions;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,18 +47,26 @@ public final class ReplicaAdminApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.ELECT_LEADERS, 0, 2, ElectLeadersRequestData.class, this::electLeaders);
+        registry.register(
+                ApiKeys.ELECT_LEADERS,
+                0,
+                2,
+                ElectLeadersRequestData.class,
+                AccessRule.requireClusterOperation(AclOperation.ALTER),
+                this::electLeaders);
         registry.register(
                 ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
                 0,
                 1,
                 AlterPartitionReassignmentsRequestData.class,
+                AccessRule.requireClusterOperation(AclOperation.ALTER),
                 this::alterReassignments);
         registry.register(
                 ApiKeys.LIST_PARTITION_REASSIGNMENTS,
                 0,
                 0,
                 ListPartitionReassignmentsRequestData.class,
+                AccessRule.requireClusterOperation(AclOperation.DESCRIBE),
                 this::listReassignments);
     }
 

@@ -6,14 +6,17 @@ import io.runflat.controller.protocol.CreatePartitionsRequest;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,9 +64,27 @@ public final class TopicApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.CREATE_TOPICS, 2, 7, CreateTopicsRequestData.class, this::createTopics);
-        registry.register(ApiKeys.DELETE_TOPICS, 1, 6, DeleteTopicsRequestData.class, this::deleteTopics);
-        registry.register(ApiKeys.CREATE_PARTITIONS, 0, 3, CreatePartitionsRequestData.class, this::createPartitions);
+        registry.register(
+                ApiKeys.CREATE_TOPICS,
+                2,
+                7,
+                CreateTopicsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::createTopics);
+        registry.register(
+                ApiKeys.DELETE_TOPICS,
+                1,
+                6,
+                DeleteTopicsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::deleteTopics);
+        registry.register(
+                ApiKeys.CREATE_PARTITIONS,
+                0,
+                3,
+                CreatePartitionsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::createPartitions);
     }
 
     private void createTopics(CreateTopicsRequestData request, RequestContext context) {
@@ -75,13 +96,17 @@ public final class TopicApis implements ApiFamily {
             CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
             response.topics().add(result);
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
+            if (!context.getPermissions().isCreationAllowed(topic.name())) {
+                errors.setTopicRefusal();
+                continue;
+            }
             CreateTopicsRequest.Topic element = convertTopic(topic, errors);
             if (element != null) {
                 batch.addElement(element, outcome -> {
                     errors.setOutcome(outcome.outcome());
                     CreateTopicsRequest.CreatedTopic created = outcome.topic();
                     if (created != null) {
-                        describeCreatedTopic(created, result);
+                        describeCreatedTopic(created, result, context.getPermissions());
                         createdIds.add(created.topicId());
                     }
                 });
@@ -110,6 +135,8 @@ public final class TopicApis implements ApiFamily {
             TopicInfo topic = reference.findTopic(shards.getImage());
             if ((target.name() == null) == target.topicId().equals(Uuid.ZERO_UUID)) {
                 errors.setError(Errors.INVALID_REQUEST, "Exactly one of the topic name and the topic ID must be set");
+            } else if (!context.getPermissions().isAllowedOnTopic(AclOperation.DELETE, reference, topic)) {
+                errors.setTopicRefusal();
             } else if (topic == null) {
                 errors.setError(reference.getMissingError(null), null);
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
@@ -144,7 +171,9 @@ public final class TopicApis implements ApiFamily {
             response.results().add(result);
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
             TopicInfo topic = shards.getImage().topicsByName().get(target.name());
-            if (topic == null) {
+            if (!context.getPermissions().isAllowedOnTopic(AclOperation.ALTER, target.name())) {
+                errors.setTopicRefusal();
+            } else if (topic == null) {
                 errors.setUnknownTopic(target.name());
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
                 errors.setInternalTopic();
@@ -210,10 +239,14 @@ public final class TopicApis implements ApiFamily {
                 topic.name(), topic.numPartitions(), topic.replicationFactor(), assignments, settings);
     }
 
-    private static void describeCreatedTopic(CreateTopicsRequest.CreatedTopic topic, CreatableTopicResult result) {
-        result.setTopicId(TopicReference.convertToUuid(topic.topicId()))
-                .setNumPartitions(topic.partitionCount())
-                .setReplicationFactor((short) topic.replicationFactor());
+    private static void describeCreatedTopic(
+            CreateTopicsRequest.CreatedTopic topic, CreatableTopicResult result, Permissions permissions) {
+        result.setTopicId(TopicReference.convertToUuid(topic.topicId()));
+        if (!permissions.isAllowedOnTopic(AclOperation.DESCRIBE_CONFIGS, result.name())) {
+            result.setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+            return;
+        }
+        result.setNumPartitions(topic.partitionCount()).setReplicationFactor((short) topic.replicationFactor());
         for (TopicSetting setting : TopicSetting.values()) {
             result.configs()
                     .add(new CreatableTopicConfigs()

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The APIs that the broker serves and advertises. Filled before the first connection and read-only afterwards. */
 public final class ApiRegistry {
-    public record Api(ApiKeys key, short minVersion, short maxVersion, BiConsumer<ApiMessage, RequestContext> handler) {
+    public record Api(
+            ApiKeys key,
+            short minVersion,
+            short maxVersion,
+            boolean requiresAuthentication,
+            BiConsumer<ApiMessage, RequestContext> handler) {
         public boolean supportsVersion(short version) {
             return version >= minVersion && version <= maxVersion;
         }
@@ -23,7 +28,12 @@ public final class ApiRegistry {
 
     /** {@code requestType} is the generated class of {@code key}, such as {@code JoinGroupRequestData}. */
     public <Q extends ApiMessage> void register(
-            ApiKeys key, int minVersion, int maxVersion, Class<Q> requestType, ApiHandler<Q> handler) {
+            ApiKeys key,
+            int minVersion,
+            int maxVersion,
+            Class<Q> requestType,
+            AccessRule<Q> rule,
+            ApiHandler<Q> handler) {
         checkState(requestType.isInstance(key.messageType.newRequest()), "wrong requestType", key, requestType);
         checkState(
                 minVersion >= key.oldestVersion() && maxVersion <= key.latestVersion(),
@@ -31,11 +41,13 @@ public final class ApiRegistry {
                 key,
                 minVersion,
                 maxVersion);
+        ApiHandler<Q> guardedHandler = rule.guardHandler(handler);
         Api api = new Api(
                 key,
                 (short) minVersion,
                 (short) maxVersion,
-                (request, context) -> handler.handleRequest(requestType.cast(request), context));
+                !(rule instanceof AccessRule.BeforeAuthentication),
+                (request, context) -> guardedHandler.handleRequest(requestType.cast(request), context));
         checkState(apis.putIfAbsent(key, api) == null, "API registered twice", key);
     }
 

@@ -3,7 +3,6 @@ package io.runflat.kafka.api;
 import io.runflat.common.EventLoop;
 import java.net.SocketAddress;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /** One request's header, origin and position in the connection's response order. Thread-safe. */
 public interface RequestContext {
@@ -17,7 +16,8 @@ public interface RequestContext {
 
     SocketAddress getRemoteAddress();
 
-    KafkaPrincipal getPrincipal();
+    /** Follows the latest ACLs, so a handler that needs consistent answers calls it once. */
+    Permissions getPermissions();
 
     /** The connection's event loop, which belongs to one of the shards. */
     EventLoop getLoop();

@@ -6,6 +6,7 @@ import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.metadata.security.QuotaKey;
 import io.runflat.replication.Shards;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -59,7 +60,7 @@ final class ConnectionFetcher {
         }
         FetchSession current = session == null ? new FetchSession(shards, sessionMemory) : session;
         session = current;
-        current.applyRequest(data, incremental, connection.getShard().getImage());
+        current.applyRequest(data, incremental, connection.getShard().getImage(), request.getPermissions());
         // A session that keeps or lowers its size stays cached, so that a full cache does not evict its members.
         boolean cached = !current.hasGrown() || !sessionMemory.isExhausted();
         if (!cached) {
@@ -78,6 +79,9 @@ final class ConnectionFetcher {
         expectedEpoch = FetchMetadata.nextEpoch(data.sessionEpoch());
         request.setWriteListener(() -> finishOperation(cached));
         request.setSuccessorListener(this::endLongPoll);
+        // A response within one second of the quota keeps each pause short.
+        long quota = connection.getSession().getQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, request.getClientId());
+        data.setMaxBytes((int) Math.min(data.maxBytes(), quota));
         FetchResponseBuilder response = new FetchResponseBuilder(request, shards, sessionId, incremental);
         startOperation(new FetchOperation(data, current, response, connection, responseMemory), data);
     }

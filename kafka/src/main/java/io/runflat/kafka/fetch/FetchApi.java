@@ -2,6 +2,7 @@ package io.runflat.kafka.fetch;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
@@ -28,7 +29,8 @@ public final class FetchApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.FETCH, 4, 18, FetchRequestData.class, this::handleRequest);
+        registry.register(
+                ApiKeys.FETCH, 4, 18, FetchRequestData.class, AccessRule.checkInHandler(), this::handleRequest);
     }
 
     private void handleRequest(FetchRequestData request, RequestContext context) {

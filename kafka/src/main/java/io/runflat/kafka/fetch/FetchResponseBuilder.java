@@ -1,10 +1,12 @@
 package io.runflat.kafka.fetch;
 
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.BufferedRecords;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +14,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /** Builds one response. A full response lists every partition, and an incremental one those that changed. */
 final class FetchResponseBuilder {
@@ -33,20 +36,32 @@ final class FetchResponseBuilder {
 
     /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
     void sendResponse(FetchSession session) {
+        Permissions permissions = context.getPermissions();
+        boolean permissionsChanged = !permissions.equals(session.getPermissions());
+        int recordBytes = 0;
         int smallRangeBytes = 0;
         for (SessionPartition partition : incremental ? session.getVisitedPartitions() : session.getPartitions()) {
             PartitionData data = partition.takeResult(!incremental);
             if (data != null) {
+                if (permissionsChanged && !isReadable(partition.getTopic(), permissions)) {
+                    // Access was revoked during the wait, so the records may be newer than the revocation.
+                    data = FetchResponse.partitionResponse(data.partitionIndex(), Errors.TOPIC_AUTHORIZATION_FAILED);
+                }
                 if (data.errorCode() != Errors.NONE.code()) {
                     adaptError(partition, data);
                 }
                 if (data.records() instanceof BufferedRecords records) {
                     smallRangeBytes += records.getSmallRangeBytes();
+                    recordBytes += records.sizeInBytes();
                 }
                 getTopicResponse(partition.getTopic()).partitions().add(data);
             }
         }
-        context.sendResponse(response, smallRangeBytes);
+        context.sendResponse(response.setThrottleTimeMs(context.chargeFetchQuota(recordBytes)), smallRangeBytes);
+    }
+
+    private boolean isReadable(TopicReference topic, Permissions permissions) {
+        return permissions.isAllowedOnTopic(AclOperation.READ, topic, topic.findTopic(shards.getImage()));
     }
 
     private FetchableTopicResponse getTopicResponse(TopicReference topic) {

@@ -1,11 +1,13 @@
 package io.runflat.kafka.fetch;
 
 import io.runflat.common.PartitionId;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +20,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,9 @@ final class FetchSession {
 
     /** The partitions that have a result in the current request, or had one in the last request. */
     private List<SessionPartition> visitedPartitions = new ArrayList<>();
+
+    /** What the partitions were last checked against. */
+    private Permissions permissions = Permissions.UNRESTRICTED;
 
     private long requestNumber;
     private long heapBytes;
@@ -74,6 +80,10 @@ final class FetchSession {
         return grown;
     }
 
+    Permissions getPermissions() {
+        return permissions;
+    }
+
     int getFirstShardIndex() {
         return firstShardIndex;
     }
@@ -84,7 +94,9 @@ final class FetchSession {
     }
 
     /** Updates the partitions and submits those that need a read. An incremental request skips the idle ones. */
-    void applyRequest(FetchRequestData data, boolean incremental, ClusterImage image) {
+    void applyRequest(FetchRequestData data, boolean incremental, ClusterImage image, Permissions latestPermissions) {
+        boolean permissionsChanged = !latestPermissions.equals(permissions);
+        permissions = latestPermissions;
         requestNumber++;
         List<SessionPartition> previouslyVisited = visitedPartitions;
         visitedPartitions = new ArrayList<>(previouslyVisited.size());
@@ -101,7 +113,10 @@ final class FetchSession {
         }
         if (incremental) {
             removeForgottenPartitions(data);
-            resubmitPartitions(previouslyVisited, image);
+            resubmitPartitions(
+                    permissionsChanged ? List.copyOf(partitions.values()) : previouslyVisited,
+                    permissionsChanged,
+                    image);
         } else if (requestedCount < partitions.size()) {
             List<SessionPartition> omitted = partitions.values().stream()
                     .filter(partition -> partition.getRequestNumber() != requestNumber)
@@ -130,9 +145,11 @@ final class FetchSession {
     }
 
     /** Data that the client did not advance past, errors and unfinished reads are all tried again. */
-    private void resubmitPartitions(List<SessionPartition> previouslyVisited, ClusterImage image) {
-        for (SessionPartition partition : previouslyVisited) {
-            if (partition.getRequestNumber() != requestNumber && !partition.isRemoved() && !partition.isIdle()) {
+    private void resubmitPartitions(List<SessionPartition> candidates, boolean includesIdle, ClusterImage image) {
+        for (SessionPartition partition : candidates) {
+            if (partition.getRequestNumber() != requestNumber
+                    && !partition.isRemoved()
+                    && (includesIdle || !partition.isIdle())) {
                 TopicInfo topic = partition.getTopic().findTopic(image);
                 submitPartition(resolvePartition(createKey(partition), topic, partition.getPosition()), topic);
             }
@@ -141,7 +158,9 @@ final class FetchSession {
 
     /** Replaces the entry if its key now means another partition, as after a topic was created or recreated. */
     private SessionPartition resolvePartition(Key key, @Nullable TopicInfo topic, FetchPartition position) {
-        PartitionId partitionId = Partitions.findPartitionId(topic, key.index());
+        PartitionId partitionId = permissions.isAllowedOnTopic(AclOperation.READ, key.topic(), topic)
+                ? Partitions.findPartitionId(topic, key.index())
+                : null;
         SessionPartition partition = partitions.get(key);
         if (partition != null && Objects.equals(partition.getPartitionId(), partitionId)) {
             return partition;
@@ -161,7 +180,10 @@ final class FetchSession {
         partition.setRequestNumber(requestNumber);
         if (partition.getPartitionId() == null) {
             partition.openResult(visitedPartitions);
-            partition.setError(partition.getTopic().getMissingError(topic));
+            partition.setError(
+                    permissions.isAllowedOnTopic(AclOperation.READ, partition.getTopic(), topic)
+                            ? partition.getTopic().getMissingError(topic)
+                            : Errors.TOPIC_AUTHORIZATION_FAILED);
         } else if (!partition.isIdle()) {
             notifyReader(partition);
         }

@@ -33,7 +33,7 @@ final class SessionPartition {
     private @Nullable BufferedRecords records;
     private long readOffset;
 
-    /** {@code partitionId} is null if the partition does not exist. */
+    /** {@code partitionId} is null if the partition does not exist or the client may not read it. */
     SessionPartition(TopicReference topic, @Nullable PartitionId partitionId, FetchPartition position) {
         this.topic = topic;
         this.partitionId = partitionId;

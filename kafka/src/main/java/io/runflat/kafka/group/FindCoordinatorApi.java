@@ -3,12 +3,17 @@ package io.runflat.kafka.group;
 import io.runflat.common.Endpoint;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.CoordinatorLookup;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.security.AclOperation;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
@@ -29,7 +34,13 @@ final class FindCoordinatorApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.FIND_COORDINATOR, 0, 6, FindCoordinatorRequestData.class, this::findCoordinators);
+        registry.register(
+                ApiKeys.FIND_COORDINATOR,
+                0,
+                6,
+                FindCoordinatorRequestData.class,
+                AccessRule.checkInHandler(),
+                this::findCoordinators);
     }
 
     private void findCoordinators(FindCoordinatorRequestData request, RequestContext context) {
@@ -43,14 +54,27 @@ final class FindCoordinatorApi implements ApiFamily {
                     context);
             return;
         }
-        coordinators.findCoordinators(
-                keys,
-                lookups -> sendResponse(
-                        IntStream.range(0, keys.size())
-                                .mapToObj(index -> convertLookup(lookups.get(index), context.getListenerName())
-                                        .setKey(keys.get(index)))
-                                .toList(),
-                        context));
+        Permissions permissions = context.getPermissions();
+        List<String> allowedKeys = keys.stream()
+                .filter(key -> permissions.isAllowedOnGroup(AclOperation.DESCRIBE, key))
+                .toList();
+        Consumer<List<CoordinatorLookup>> respond = lookups -> {
+            Iterator<CoordinatorLookup> remainingLookups = lookups.iterator();
+            List<Coordinator> results = new ArrayList<>();
+            for (String key : keys) {
+                Coordinator result = permissions.isAllowedOnGroup(AclOperation.DESCRIBE, key)
+                        ? convertLookup(remainingLookups.next(), context.getListenerName())
+                        : createFailure(Errors.GROUP_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED.message());
+                results.add(result.setKey(key));
+            }
+            sendResponse(results, context);
+        };
+        // A lookup can create the offsets topic, which an unauthorized client must not cause.
+        if (allowedKeys.isEmpty()) {
+            respond.accept(List.of());
+        } else {
+            coordinators.findCoordinators(allowedKeys, respond);
+        }
     }
 
     private static Coordinator refuseKeyType(byte keyType) {

@@ -6,9 +6,12 @@ import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupState;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.security.AclOperation;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -23,6 +26,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 
 /** DescribeGroups, ListGroups and DeleteGroups. */
 final class GroupAdminApis implements ApiFamily {
@@ -37,18 +41,40 @@ final class GroupAdminApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.DESCRIBE_GROUPS, 0, 6, DescribeGroupsRequestData.class, this::describeGroups);
-        registry.register(ApiKeys.LIST_GROUPS, 0, 5, ListGroupsRequestData.class, this::listGroups);
-        registry.register(ApiKeys.DELETE_GROUPS, 0, 3, DeleteGroupsRequestData.class, this::deleteGroups);
+        registry.register(
+                ApiKeys.DESCRIBE_GROUPS,
+                0,
+                6,
+                DescribeGroupsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::describeGroups);
+        registry.register(
+                ApiKeys.LIST_GROUPS, 0, 5, ListGroupsRequestData.class, AccessRule.checkInHandler(), this::listGroups);
+        registry.register(
+                ApiKeys.DELETE_GROUPS,
+                0,
+                3,
+                DeleteGroupsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::deleteGroups);
     }
 
     private void describeGroups(DescribeGroupsRequestData request, RequestContext context) {
         MultiGroupRequests.serveGroups(
                 context,
                 request.groups(),
+                AclOperation.DESCRIBE,
+                groupId ->
+                        new DescribedGroup().setGroupId(groupId).setErrorCode(Errors.GROUP_AUTHORIZATION_FAILED.code()),
                 (String groupId, Consumer<DescribedGroup> callback) -> coordinators.describeGroup(
                         groupId, group -> callback.accept(convertDescription(groupId, group, context.getVersion()))),
-                groups -> new DescribeGroupsResponseData().setGroups(groups));
+                groups -> {
+                    if (request.includeAuthorizedOperations()) {
+                        groups.forEach(group -> group.setAuthorizedOperations(
+                                context.getPermissions().getGroupOperations(group.groupId())));
+                    }
+                    return new DescribeGroupsResponseData().setGroups(groups);
+                });
     }
 
     private static DescribedGroup convertDescription(String groupId, GroupDescription group, short version) {
@@ -74,9 +100,13 @@ final class GroupAdminApis implements ApiFamily {
     }
 
     private void listGroups(ListGroupsRequestData request, RequestContext context) {
+        Permissions permissions = context.getPermissions();
+        boolean listsAll = permissions.isAllowedOnCluster(AclOperation.DESCRIBE);
         coordinators.listGroups(listing -> context.sendResponse(new ListGroupsResponseData()
                 .setErrorCode(toErrorCode(listing.error()))
                 .setGroups(listing.groups().stream()
+                        .filter(group ->
+                                listsAll || permissions.isAllowedOnGroup(AclOperation.DESCRIBE, group.groupId()))
                         .map(group -> new ListedGroup()
                                 .setGroupId(group.groupId())
                                 .setProtocolType(group.protocolType())
@@ -91,6 +121,10 @@ final class GroupAdminApis implements ApiFamily {
         MultiGroupRequests.serveGroups(
                 context,
                 request.groupsNames(),
+                AclOperation.DELETE,
+                groupId -> new DeletableGroupResult()
+                        .setGroupId(groupId)
+                        .setErrorCode(Errors.GROUP_AUTHORIZATION_FAILED.code()),
                 (String groupId, Consumer<DeletableGroupResult> callback) -> coordinators.deleteGroup(
                         groupId,
                         error -> callback.accept(

@@ -12,9 +12,11 @@ import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.MemberProfile;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.security.AclOperation;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.HashMap;
@@ -48,10 +50,34 @@ final class MembershipApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.JOIN_GROUP, 0, 9, JoinGroupRequestData.class, this::joinGroup);
-        registry.register(ApiKeys.SYNC_GROUP, 0, 5, SyncGroupRequestData.class, this::syncGroup);
-        registry.register(ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequestData.class, this::sendHeartbeat);
-        registry.register(ApiKeys.LEAVE_GROUP, 0, 5, LeaveGroupRequestData.class, this::leaveGroup);
+        registry.register(
+                ApiKeys.JOIN_GROUP,
+                0,
+                9,
+                JoinGroupRequestData.class,
+                AccessRule.requireGroupOperation(AclOperation.READ, JoinGroupRequestData::groupId),
+                this::joinGroup);
+        registry.register(
+                ApiKeys.SYNC_GROUP,
+                0,
+                5,
+                SyncGroupRequestData.class,
+                AccessRule.requireGroupOperation(AclOperation.READ, SyncGroupRequestData::groupId),
+                this::syncGroup);
+        registry.register(
+                ApiKeys.HEARTBEAT,
+                0,
+                4,
+                HeartbeatRequestData.class,
+                AccessRule.requireGroupOperation(AclOperation.READ, HeartbeatRequestData::groupId),
+                this::sendHeartbeat);
+        registry.register(
+                ApiKeys.LEAVE_GROUP,
+                0,
+                5,
+                LeaveGroupRequestData.class,
+                AccessRule.requireGroupOperation(AclOperation.READ, LeaveGroupRequestData::groupId),
+                this::leaveGroup);
     }
 
     private void joinGroup(JoinGroupRequestData request, RequestContext context) {

@@ -1,6 +1,7 @@
 package io.runflat.kafka.group;
 
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.security.AclOperation;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,11 +21,14 @@ final class MultiGroupRequests {
 
     /**
      * Invokes {@code call} once for each distinct group ID, and sends the response for the results, in the same order,
-     * from the thread that completes last.
+     * from the thread that completes last. A group on which the client may not perform {@code operation} gets the result of
+     * {@code refusalFactory} instead.
      */
     static <R> void serveGroups(
             RequestContext context,
             Collection<String> requestedIds,
+            AclOperation operation,
+            Function<String, R> refusalFactory,
             BiConsumer<String, Consumer<R>> call,
             Function<List<R>, ApiMessage> responseFactory) {
         if (requestedIds.size() > MAX_GROUP_COUNT) {
@@ -41,14 +45,20 @@ final class MultiGroupRequests {
         AtomicInteger remainingCount = new AtomicInteger(groupIds.size());
         for (int index = 0; index < groupIds.size(); index++) {
             int resultIndex = index;
-            call.accept(groupIds.get(index), result -> {
+            Consumer<R> callback = result -> {
                 results.set(resultIndex, result);
                 if (remainingCount.decrementAndGet() == 0) {
                     context.sendResponse(responseFactory.apply(IntStream.range(0, results.length())
                             .mapToObj(results::get)
                             .toList()));
                 }
-            });
+            };
+            String groupId = groupIds.get(index);
+            if (context.getPermissions().isAllowedOnGroup(operation, groupId)) {
+                call.accept(groupId, callback);
+            } else {
+                callback.accept(refusalFactory.apply(groupId));
+            }
         }
     }
 }

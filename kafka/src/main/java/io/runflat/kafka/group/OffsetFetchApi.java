@@ -8,12 +8,15 @@ import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupOffsets;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +51,13 @@ final class OffsetFetchApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.OFFSET_FETCH, 1, 10, OffsetFetchRequestData.class, this::fetchOffsets);
+        registry.register(
+                ApiKeys.OFFSET_FETCH,
+                1,
+                10,
+                OffsetFetchRequestData.class,
+                AccessRule.checkInHandler(),
+                this::fetchOffsets);
     }
 
     private void fetchOffsets(OffsetFetchRequestData request, RequestContext context) {
@@ -62,10 +71,18 @@ final class OffsetFetchApi implements ApiFamily {
         MultiGroupRequests.serveGroups(
                 context,
                 groups.keySet(),
+                AclOperation.DESCRIBE,
+                groupId -> createGroupResponse(
+                        Objects.requireNonNull(groups.get(groupId)),
+                        context,
+                        Errors.GROUP_AUTHORIZATION_FAILED.code(),
+                        Map.of()),
                 (String groupId, Consumer<OffsetFetchResponseGroup> callback) -> {
                     OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
                     coordinators.fetchOffsets(
-                            groupId, result -> callback.accept(createGroupResponse(group, version, result)));
+                            groupId,
+                            result -> callback.accept(
+                                    createGroupResponse(group, context, getErrorCode(result), result.offsets())));
                 },
                 results ->
                         new OffsetFetchResponse.Builder(results).build(version).data());
@@ -84,22 +101,29 @@ final class OffsetFetchApi implements ApiFamily {
                                         .toList());
     }
 
+    /** Older Java clients treat COORDINATOR_NOT_AVAILABLE as fatal in this API. */
+    private static short getErrorCode(GroupOffsets result) {
+        return toErrorCode(
+                result.error() == GroupError.COORDINATOR_NOT_AVAILABLE ? GroupError.NOT_COORDINATOR : result.error());
+    }
+
     private OffsetFetchResponseGroup createGroupResponse(
-            OffsetFetchRequestGroup group, short version, GroupOffsets result) {
+            OffsetFetchRequestGroup group,
+            RequestContext context,
+            short errorCode,
+            Map<PartitionId, CommittedOffset> offsets) {
         // Read after the offsets, so that the image has every topic that they refer to, unless it was deleted.
         ClusterImage image = shards.getImage();
-        // Older Java clients treat COORDINATOR_NOT_AVAILABLE as fatal in this API.
-        short errorCode = toErrorCode(
-                result.error() == GroupError.COORDINATOR_NOT_AVAILABLE ? GroupError.NOT_COORDINATOR : result.error());
+        Permissions permissions = context.getPermissions();
         OffsetFetchResponseGroup response =
                 new OffsetFetchResponseGroup().setGroupId(group.groupId()).setErrorCode(errorCode);
         if (group.topics() == null) {
-            return response.setTopics(listAllOffsets(image, result.offsets()));
+            return response.setTopics(listAllOffsets(image, permissions, offsets));
         }
         // Version 1 has no error code for the group, and repeats it for each partition.
-        if (result.error() == GroupError.NONE
-                || version < OffsetFetchRequest.TOP_LEVEL_ERROR_AND_NULL_TOPICS_MIN_VERSION) {
-            response.setTopics(listRequestedOffsets(image, group.topics(), result.offsets(), errorCode));
+        if (errorCode == Errors.NONE.code()
+                || context.getVersion() < OffsetFetchRequest.TOP_LEVEL_ERROR_AND_NULL_TOPICS_MIN_VERSION) {
+            response.setTopics(listRequestedOffsets(image, permissions, group.topics(), offsets, errorCode));
         }
         return response;
     }
@@ -107,16 +131,20 @@ final class OffsetFetchApi implements ApiFamily {
     /** Lists a repeated partition once, so that a small request cannot multiply the offset's metadata. */
     private static List<OffsetFetchResponseTopics> listRequestedOffsets(
             ClusterImage image,
+            Permissions permissions,
             List<OffsetFetchRequestTopics> requested,
             Map<PartitionId, CommittedOffset> offsets,
             short errorCode) {
         List<OffsetFetchResponseTopics> topics = new ArrayList<>();
         Set<PartitionId> listed = new HashSet<>();
         for (OffsetFetchRequestTopics topic : requested) {
-            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), topic.topicId());
+            ResolvedTopic resolved = ResolvedTopic.resolveTopic(
+                    image, permissions, AclOperation.DESCRIBE, topic.name(), topic.topicId());
             // An unknown name or index only means that there is no offset.
             short partitionErrorCode =
-                    resolved.missingError() == Errors.UNKNOWN_TOPIC_ID ? Errors.UNKNOWN_TOPIC_ID.code() : errorCode;
+                    errorCode != Errors.NONE.code() || resolved.missingError() == Errors.UNKNOWN_TOPIC_OR_PARTITION
+                            ? errorCode
+                            : resolved.missingError().code();
             OffsetFetchResponseTopics response =
                     new OffsetFetchResponseTopics().setName(topic.name()).setTopicId(topic.topicId());
             for (int index : topic.partitionIndexes()) {
@@ -133,11 +161,11 @@ final class OffsetFetchApi implements ApiFamily {
     }
 
     private static List<OffsetFetchResponseTopics> listAllOffsets(
-            ClusterImage image, Map<PartitionId, CommittedOffset> offsets) {
+            ClusterImage image, Permissions permissions, Map<PartitionId, CommittedOffset> offsets) {
         Map<TopicId, OffsetFetchResponseTopics> topics = new LinkedHashMap<>();
         offsets.forEach((partitionId, offset) -> {
             TopicInfo topic = image.topics().get(partitionId.topicId());
-            if (topic != null) {
+            if (topic != null && permissions.isAllowedOnTopic(AclOperation.DESCRIBE, topic.name())) {
                 topics.computeIfAbsent(
                                 topic.id(),
                                 id -> new OffsetFetchResponseTopics()

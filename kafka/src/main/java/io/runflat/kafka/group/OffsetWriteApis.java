@@ -9,10 +9,13 @@ import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,15 +46,29 @@ final class OffsetWriteApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.OFFSET_COMMIT, 2, 10, OffsetCommitRequestData.class, this::commitOffsets);
-        registry.register(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData.class, this::deleteOffsets);
+        registry.register(
+                ApiKeys.OFFSET_COMMIT,
+                2,
+                10,
+                OffsetCommitRequestData.class,
+                AccessRule.requireGroupOperation(AclOperation.READ, OffsetCommitRequestData::groupId),
+                this::commitOffsets);
+        registry.register(
+                ApiKeys.OFFSET_DELETE,
+                0,
+                0,
+                OffsetDeleteRequestData.class,
+                AccessRule.requireGroupOperation(AclOperation.DELETE, OffsetDeleteRequestData::groupId),
+                this::deleteOffsets);
     }
 
     private void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
+        Permissions permissions = context.getPermissions();
         SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
         for (var topic : request.topics()) {
-            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), topic.topicId());
+            ResolvedTopic resolved =
+                    ResolvedTopic.resolveTopic(image, permissions, AclOperation.READ, topic.name(), topic.topicId());
             for (var partition : topic.partitions()) {
                 PartitionId partitionId = resolved.findPartitionId(partition.partitionIndex());
                 if (partitionId != null) {
@@ -70,14 +87,18 @@ final class OffsetWriteApis implements ApiFamily {
                 request.retentionTimeMs(),
                 offsets);
         coordinators.commitOffsets(
-                commit, errors -> context.sendResponse(createCommitResponse(request, image, errors)));
+                commit, errors -> context.sendResponse(createCommitResponse(request, image, permissions, errors)));
     }
 
     private static OffsetCommitResponseData createCommitResponse(
-            OffsetCommitRequestData request, ClusterImage image, ItemErrors<PartitionId> errors) {
+            OffsetCommitRequestData request,
+            ClusterImage image,
+            Permissions permissions,
+            ItemErrors<PartitionId> errors) {
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         for (var topic : request.topics()) {
-            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), topic.topicId());
+            ResolvedTopic resolved =
+                    ResolvedTopic.resolveTopic(image, permissions, AclOperation.READ, topic.name(), topic.topicId());
             response.topics()
                     .add(new OffsetCommitResponseTopic()
                             .setName(topic.name())
@@ -93,9 +114,11 @@ final class OffsetWriteApis implements ApiFamily {
 
     private void deleteOffsets(OffsetDeleteRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
+        Permissions permissions = context.getPermissions();
         List<PartitionId> partitionIds = new ArrayList<>();
         for (var topic : request.topics()) {
-            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), Uuid.ZERO_UUID);
+            ResolvedTopic resolved =
+                    ResolvedTopic.resolveTopic(image, permissions, AclOperation.READ, topic.name(), Uuid.ZERO_UUID);
             for (var partition : topic.partitions()) {
                 PartitionId partitionId = resolved.findPartitionId(partition.partitionIndex());
                 if (partitionId != null) {
@@ -106,17 +129,21 @@ final class OffsetWriteApis implements ApiFamily {
         coordinators.deleteOffsets(
                 request.groupId(),
                 partitionIds,
-                errors -> context.sendResponse(createDeleteResponse(request, image, errors)));
+                errors -> context.sendResponse(createDeleteResponse(request, image, permissions, errors)));
     }
 
     private static OffsetDeleteResponseData createDeleteResponse(
-            OffsetDeleteRequestData request, ClusterImage image, ItemErrors<PartitionId> errors) {
+            OffsetDeleteRequestData request,
+            ClusterImage image,
+            Permissions permissions,
+            ItemErrors<PartitionId> errors) {
         OffsetDeleteResponseData response = new OffsetDeleteResponseData().setErrorCode(toErrorCode(errors.error()));
         if (errors.error() != GroupError.NONE) {
             return response;
         }
         for (var topic : request.topics()) {
-            ResolvedTopic resolved = ResolvedTopic.resolveTopic(image, topic.name(), Uuid.ZERO_UUID);
+            ResolvedTopic resolved =
+                    ResolvedTopic.resolveTopic(image, permissions, AclOperation.READ, topic.name(), Uuid.ZERO_UUID);
             OffsetDeleteResponseTopic result = new OffsetDeleteResponseTopic().setName(topic.name());
             for (var partition : topic.partitions()) {
                 result.partitions()

@@ -1,6 +1,7 @@
 package io.runflat.kafka.metadata;
 
 import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -23,6 +24,7 @@ public final class ApiVersionsApi implements ApiFamily {
                 0,
                 5,
                 ApiVersionsRequestData.class,
+                AccessRule.allowBeforeAuthentication(),
                 (request, context) -> context.sendResponse(createResponse(request, registry)));
     }
 

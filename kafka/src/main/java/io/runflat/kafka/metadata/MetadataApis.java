@@ -1,20 +1,11 @@
 package io.runflat.kafka.metadata;
 
-import static org.apache.kafka.common.acl.AclOperation.ALTER;
-import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
-import static org.apache.kafka.common.acl.AclOperation.CLUSTER_ACTION;
-import static org.apache.kafka.common.acl.AclOperation.CREATE;
-import static org.apache.kafka.common.acl.AclOperation.DELETE;
-import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
-import static org.apache.kafka.common.acl.AclOperation.DESCRIBE_CONFIGS;
-import static org.apache.kafka.common.acl.AclOperation.IDEMPOTENT_WRITE;
-import static org.apache.kafka.common.acl.AclOperation.READ;
-import static org.apache.kafka.common.acl.AclOperation.WRITE;
-
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.TopicReference;
@@ -22,13 +13,12 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicNames;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -42,13 +32,6 @@ public final class MetadataApis implements ApiFamily {
     private static final byte BROKER_ENDPOINT_TYPE = 1;
     private static final int MIN_NULL_NAME_VERSION = 12;
 
-    /** There is no authorizer, so every client may do everything. */
-    private static final int TOPIC_OPERATIONS =
-            encodeOperations(READ, WRITE, CREATE, DELETE, ALTER, DESCRIBE, DESCRIBE_CONFIGS, ALTER_CONFIGS);
-
-    private static final int CLUSTER_OPERATIONS = encodeOperations(
-            CREATE, ALTER, DESCRIBE, CLUSTER_ACTION, DESCRIBE_CONFIGS, ALTER_CONFIGS, IDEMPOTENT_WRITE);
-
     private final KafkaServerConfig config;
     private final Shards shards;
     private final TopicAutoCreator autoCreator;
@@ -61,8 +44,15 @@ public final class MetadataApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.METADATA, 0, 13, MetadataRequestData.class, this::handleMetadata);
-        registry.register(ApiKeys.DESCRIBE_CLUSTER, 0, 2, DescribeClusterRequestData.class, this::describeCluster);
+        registry.register(
+                ApiKeys.METADATA, 0, 13, MetadataRequestData.class, AccessRule.checkInHandler(), this::handleMetadata);
+        registry.register(
+                ApiKeys.DESCRIBE_CLUSTER,
+                0,
+                2,
+                DescribeClusterRequestData.class,
+                AccessRule.checkInHandler(),
+                this::describeCluster);
     }
 
     private void handleMetadata(MetadataRequestData request, RequestContext context) {
@@ -70,7 +60,9 @@ public final class MetadataApis implements ApiFamily {
         List<String> missingNames = request.topics() == null
                 ? List.of()
                 : listTopics(request).stream()
-                        .filter(topic -> topic.findTopic(image) == null && isAutoCreatable(request, topic))
+                        .filter(topic -> topic.findTopic(image) == null
+                                && isAutoCreatable(request, topic)
+                                && isCreationAllowed(topic, context.getPermissions()))
                         .map(TopicReference::name)
                         .toList();
         autoCreator.createTopics(
@@ -93,25 +85,32 @@ public final class MetadataApis implements ApiFamily {
                             .setPort(broker.port())
                             .setRack(broker.rack()));
         }
+        Permissions permissions = context.getPermissions();
         TopicDescriber describer = new TopicDescriber(image, brokers);
         // Version 0 has no null array, and an empty one means all topics.
         if (request.topics() == null || (request.topics().isEmpty() && context.getVersion() == 0)) {
-            image.topicsByName().values().forEach(topic -> response.topics().add(describer.describeTopic(topic)));
+            image.topicsByName().values().stream()
+                    .filter(topic -> permissions.isAllowedOnTopic(AclOperation.DESCRIBE, topic.name()))
+                    .forEach(topic -> response.topics().add(describer.describeTopic(topic)));
         } else {
             for (TopicReference reference : listTopics(request)) {
                 TopicInfo topic = reference.findTopic(image);
-                response.topics()
-                        .add(
-                                topic != null
-                                        ? describer.describeTopic(topic)
-                                        : describeMissingTopic(request, reference, creationRefusals, context));
+                if (!permissions.isAllowedOnTopic(AclOperation.DESCRIBE, reference, topic)) {
+                    response.topics().add(describeError(reference, Errors.TOPIC_AUTHORIZATION_FAILED, context));
+                } else if (topic == null) {
+                    response.topics().add(describeMissingTopic(request, reference, creationRefusals, context));
+                } else {
+                    response.topics().add(describer.describeTopic(topic));
+                }
             }
         }
         if (request.includeTopicAuthorizedOperations()) {
-            response.topics().forEach(topic -> topic.setTopicAuthorizedOperations(TOPIC_OPERATIONS));
+            response.topics().stream()
+                    .filter(topic -> topic.errorCode() == Errors.NONE.code())
+                    .forEach(topic -> topic.setTopicAuthorizedOperations(permissions.getTopicOperations(topic.name())));
         }
         if (request.includeClusterAuthorizedOperations()) {
-            response.setClusterAuthorizedOperations(CLUSTER_OPERATIONS);
+            response.setClusterAuthorizedOperations(context.getPermissions().getClusterOperations());
         }
         return response;
     }
@@ -120,14 +119,25 @@ public final class MetadataApis implements ApiFamily {
             MetadataRequestData request, TopicReference topic, Map<String, Errors> refusals, RequestContext context) {
         Errors error = topic.getMissingError(null);
         if (isAutoCreatable(request, topic)) {
-            error = refusals.getOrDefault(topic.name(), Errors.LEADER_NOT_AVAILABLE);
+            error = isCreationAllowed(topic, context.getPermissions())
+                    ? refusals.getOrDefault(topic.name(), Errors.LEADER_NOT_AVAILABLE)
+                    : Errors.TOPIC_AUTHORIZATION_FAILED;
         } else if (!topic.hasId() && TopicNames.findViolation(topic.name()) != null) {
             error = Errors.INVALID_TOPIC_EXCEPTION;
         }
+        return describeError(topic, error, context);
+    }
+
+    private static MetadataResponseTopic describeError(TopicReference topic, Errors error, RequestContext context) {
         return new MetadataResponseTopic()
                 .setErrorCode(error.code())
                 .setName(topic.hasId() && context.getVersion() >= MIN_NULL_NAME_VERSION ? null : topic.name())
                 .setTopicId(topic.id());
+    }
+
+    private static boolean isCreationAllowed(TopicReference topic, Permissions permissions) {
+        return permissions.isAllowedOnTopic(AclOperation.DESCRIBE, topic.name())
+                && permissions.isCreationAllowed(topic.name());
     }
 
     private boolean isAutoCreatable(MetadataRequestData request, TopicReference topic) {
@@ -159,7 +169,7 @@ public final class MetadataApis implements ApiFamily {
             }
         }
         if (request.includeClusterAuthorizedOperations()) {
-            response.setClusterAuthorizedOperations(CLUSTER_OPERATIONS);
+            response.setClusterAuthorizedOperations(context.getPermissions().getClusterOperations());
         }
         context.sendResponse(response);
     }
@@ -179,11 +189,5 @@ public final class MetadataApis implements ApiFamily {
                         : new TopicReference("", topic.topicId()))
                 .distinct()
                 .toList();
-    }
-
-    private static int encodeOperations(AclOperation... operations) {
-        return Arrays.stream(operations)
-                .mapToInt(operation -> 1 << operation.code())
-                .sum();
     }
 }

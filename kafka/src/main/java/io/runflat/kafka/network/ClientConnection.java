@@ -9,7 +9,9 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.Shard;
+import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client connection, owned by a shard's event loop. It dispatches requests in arrival order without waiting for
- * earlier responses, except that a Fetch waits for the previous Fetch. It stops reading while a limit is reached.
+ * earlier responses, except that a Fetch waits for the previous Fetch. Before authentication it dispatches one
+ * request at a time. It stops reading while a limit is reached or a quota mutes it.
  */
 public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
@@ -39,6 +42,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final Shard shard;
     private final ApiRegistry registry;
     private final ConnectionLimits limits;
+    private final ClientSession session;
+    private final FrameDecoder.SizeRange requestSizes;
     private final FrameDecoder frames;
     private final ResponseQueue responses;
     private @Nullable ByteBuf blockedFetchFrame;
@@ -47,21 +52,34 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private long partialFrameStartMs = NO_TIME;
     private boolean overcommitOwner;
     private boolean memoryRetryScheduled;
+    private boolean unmuteScheduled;
     private boolean closed;
 
     public ClientConnection(
-            Channel channel, String listenerName, Shard shard, ApiRegistry registry, ConnectionLimits limits) {
+            Channel channel,
+            String listenerName,
+            Shard shard,
+            ApiRegistry registry,
+            ConnectionLimits limits,
+            ClientSession session) {
         this.channel = channel;
         this.listenerName = listenerName;
         this.shard = shard;
         this.registry = registry;
         this.limits = limits;
-        this.frames = new FrameDecoder(channel.alloc(), limits.requestMemory(), limits.maxRequestBytes());
+        this.session = session;
+        this.requestSizes = new FrameDecoder.SizeRange(
+                FrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
+        this.frames = new FrameDecoder(channel.alloc(), limits.requestMemory());
         this.responses = new ResponseQueue(this, limits.responseMemory());
     }
 
     public Channel getChannel() {
         return channel;
+    }
+
+    public ClientSession getSession() {
+        return session;
     }
 
     public Shard getShard() {
@@ -75,6 +93,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         recordActivity();
         timeoutCheck = shard.getLoop()
                 .schedulePeriodic(Math.min(TIMEOUT_CHECK_INTERVAL_MS, limits.idleTimeoutMs()), this::checkTimeouts);
+        if (!session.isAuthenticated()) {
+            shard.getLoop().scheduleMs(session.getLimits().authenticationTimeoutMs(), this::checkAuthentication);
+        }
     }
 
     @Override
@@ -93,7 +114,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         // A producer with acks=0 may close right after its last write, so received Produce requests still count.
         for (ByteBuf frame = pollFrame(); frame != null; frame = pollFrame()) {
-            if (RequestDecoder.getApiKey(frame) == ApiKeys.PRODUCE.id) {
+            if (session.isAuthenticated() && RequestDecoder.getApiKey(frame) == ApiKeys.PRODUCE.id) {
                 dispatchFrame(frame);
             } else {
                 releaseFrame(frame);
@@ -104,8 +125,12 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException) {
-            LOG.debug("Connection from {} failed", channel.remoteAddress(), cause);
+        String tlsProblem = TlsErrors.findDescription(cause);
+        if (tlsProblem != null || cause instanceof IOException) {
+            LOG.debug(
+                    "Connection from {} failed: {}",
+                    channel.remoteAddress(),
+                    tlsProblem != null ? tlsProblem : cause.toString());
             var _ = channel.close();
         } else {
             LOG.error("Unexpected error on the connection from {}", channel.remoteAddress(), cause);
@@ -151,7 +176,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     void dispatchRequests() {
-        while (channel.isOpen() && responses.hasCapacity()) {
+        while (channel.isOpen() && canDispatch()) {
             ByteBuf frame = pollFrame();
             if (frame == null) {
                 break;
@@ -166,7 +191,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             if (frames.getPartialFrameSize() > 0 && partialFrameStartMs == NO_TIME) {
                 partialFrameStartMs = getNowMs();
             }
-            channel.config().setAutoRead(responses.hasCapacity() && blockedFetchFrame == null && hasReadMemory());
+            channel.config().setAutoRead(canDispatch() && blockedFetchFrame == null && hasReadMemory());
         }
     }
 
@@ -178,6 +203,38 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private boolean canDispatch() {
+        if (!session.isAuthenticated()) {
+            return responses.isEmpty() && responses.hasCapacity();
+        }
+        long muteNanos = session.getRemainingMuteNanos();
+        if (muteNanos > 0 && !unmuteScheduled) {
+            unmuteScheduled = true;
+            shard.getLoop().scheduleNanos(muteNanos, () -> {
+                unmuteScheduled = false;
+                recordActivity();
+                dispatchRequests();
+            });
+        }
+        return muteNanos == 0 && responses.hasCapacity();
+    }
+
+    private FrameDecoder.SizeRange getFrameSizes() {
+        return session.isAuthenticated()
+                ? requestSizes
+                : new FrameDecoder.SizeRange(
+                        session.expectsRawToken() ? 1 : FrameDecoder.MIN_FRAME_BYTES,
+                        session.getLimits().maxUnauthenticatedRequestBytes(),
+                        "sasl.server.max.receive.size");
+    }
+
+    private void checkAuthentication() {
+        if (!session.isAuthenticated()) {
+            closeChannel("not authenticated within connection.authentication.timeout.ms="
+                    + session.getLimits().authenticationTimeoutMs());
+        }
+    }
+
     private @Nullable ByteBuf pollFrame() {
         ByteBuf frame = blockedFetchFrame;
         blockedFetchFrame = null;
@@ -185,7 +242,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             return frame;
         }
         try {
-            frame = frames.pollFrame();
+            frame = frames.pollFrame(getFrameSizes());
         } catch (MalformedDataException e) {
             closeChannel(String.valueOf(e.getMessage()));
         }
@@ -199,7 +256,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private void dispatchFrame(ByteBuf frame) {
         RequestDecoder.DecodedRequest decoded;
         try {
-            decoded = RequestDecoder.decodeRequest(frame, registry);
+            decoded = RequestDecoder.decodeRequest(frame, registry, session);
         } catch (RuntimeException e) {
             releaseFrame(frame);
             closeChannel("invalid request: " + e);
@@ -252,7 +309,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         long idleMs = nowMs - lastActivityMs;
         if (!channel.isOpen()) {
             releaseResources();
-        } else if (idleMs >= limits.idleTimeoutMs() && responses.isEmpty()) {
+        } else if (idleMs >= limits.idleTimeoutMs() && responses.isEmpty() && !unmuteScheduled) {
             closeChannel("idle for connections.max.idle.ms=" + limits.idleTimeoutMs());
         } else if (limits.requestMemory().isExhausted() && partialFrameStartMs <= nowMs - STALL_TIMEOUT_MS) {
             closeChannel("request memory is exhausted and a request is incomplete after " + STALL_TIMEOUT_MS + " ms");

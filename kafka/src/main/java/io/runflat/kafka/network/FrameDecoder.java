@@ -15,22 +15,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameDecoder {
     /** API key, version, correlation ID and the length of the client ID. */
-    private static final int MIN_FRAME_BYTES = 10;
+    static final int MIN_FRAME_BYTES = 10;
 
     private static final int GROWTH_FACTOR = 4;
 
+    /** {@code settingName} is the setting that {@code maxBytes} comes from. */
+    record SizeRange(int minBytes, int maxBytes, String settingName) {}
+
     private final ByteBufAllocator allocator;
     private final MemoryBudget memory;
-    private final int maxFrameBytes;
+
     private final ArrayDeque<ByteBuf> inputs = new ArrayDeque<>(2);
     private int prefixByteCount;
     private int frameSize;
     private @Nullable ByteBuf partialFrame;
 
-    FrameDecoder(ByteBufAllocator allocator, MemoryBudget memory, int maxFrameBytes) {
+    FrameDecoder(ByteBufAllocator allocator, MemoryBudget memory) {
         this.allocator = allocator;
         this.memory = memory;
-        this.maxFrameBytes = maxFrameBytes;
     }
 
     /** Takes ownership of {@code input}. */
@@ -50,11 +52,11 @@ final class FrameDecoder {
      * @throws MalformedDataException if the declared size is out of range
      */
     @Nullable
-    ByteBuf pollFrame() {
+    ByteBuf pollFrame(SizeRange range) {
         ByteBuf frame = null;
         while (frame == null && !inputs.isEmpty()) {
             ByteBuf input = inputs.element();
-            if (readPrefix(input) && input.isReadable()) {
+            if (readPrefix(input, range) && input.isReadable()) {
                 frame = readBody(input);
             }
             if (!input.isReadable()) {
@@ -80,7 +82,7 @@ final class FrameDecoder {
         }
     }
 
-    private boolean readPrefix(ByteBuf input) {
+    private boolean readPrefix(ByteBuf input, SizeRange range) {
         int readCount = Math.min(Integer.BYTES - prefixByteCount, input.readableBytes());
         for (int i = 0; i < readCount; i++) {
             frameSize = frameSize << 8 | input.readUnsignedByte();
@@ -90,9 +92,9 @@ final class FrameDecoder {
         if (prefixByteCount < Integer.BYTES) {
             return false;
         }
-        if (frameSize < MIN_FRAME_BYTES || frameSize > maxFrameBytes) {
-            throw new MalformedDataException("request size " + frameSize + " is outside " + MIN_FRAME_BYTES
-                    + " to socket.request.max.bytes=" + maxFrameBytes);
+        if (frameSize < range.minBytes() || frameSize > range.maxBytes()) {
+            throw new MalformedDataException("request size " + frameSize + " is outside " + range.minBytes() + " to "
+                    + range.settingName() + "=" + range.maxBytes());
         }
         return true;
     }

@@ -4,7 +4,9 @@ import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.security.QuotaKey;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +14,6 @@ import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * create, and it adds what Produce and Fetch need.
  */
 public final class InFlightRequest implements RequestContext {
-    /** The frame to write, which may be empty, or the reason to close the connection. */
+    /** The frame to write, which may be empty, and the reason to close the connection after it. */
     record Outcome(
             List<ByteBuf> segments, int sizeBytes, @Nullable String closeReason) {}
 
@@ -95,8 +96,18 @@ public final class InFlightRequest implements RequestContext {
     }
 
     @Override
-    public KafkaPrincipal getPrincipal() {
-        return KafkaPrincipal.ANONYMOUS;
+    public Permissions getPermissions() {
+        return connection.getSession().getPermissions();
+    }
+
+    /** Charges a Produce request to its quota, and returns the response's {@code throttle_time_ms}. */
+    public int chargeProduceQuota() {
+        return connection.getSession().chargeQuota(QuotaKey.Type.PRODUCER_BYTE_RATE, getClientId(), frameSize);
+    }
+
+    /** Charges the records of a Fetch response to their quota, and returns its {@code throttle_time_ms}. */
+    public int chargeFetchQuota(int recordBytes) {
+        return connection.getSession().chargeQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, getClientId(), recordBytes);
     }
 
     @Override
@@ -111,6 +122,26 @@ public final class InFlightRequest implements RequestContext {
 
     /** {@code smallRangeBytes} is the sum of {@link BufferedRecords#getSmallRangeBytes} over the response. */
     public void sendResponse(ApiMessage response, int smallRangeBytes) {
+        encodeResponse(response, smallRangeBytes, null);
+    }
+
+    /** Completes the request and then closes the connection. */
+    void sendLastResponse(ApiMessage response, String closeReason) {
+        encodeResponse(response, 0, closeReason);
+    }
+
+    /** Completes a SASL token that arrived without a Kafka header. */
+    void sendRawToken(byte[] token) {
+        ByteBuf rawFrame = connection
+                .getChannel()
+                .alloc()
+                .directBuffer()
+                .writeInt(token.length)
+                .writeBytes(token);
+        completeRequest(new Outcome(List.of(rawFrame), rawFrame.readableBytes(), null));
+    }
+
+    private void encodeResponse(ApiMessage response, int smallRangeBytes, @Nullable String closeReason) {
         List<ByteBuf> segments;
         try {
             segments = ResponseEncoder.encodeFrame(
@@ -120,7 +151,7 @@ public final class InFlightRequest implements RequestContext {
             return;
         }
         completeRequest(
-                new Outcome(segments, Integer.BYTES + segments.getFirst().getInt(0), null));
+                new Outcome(segments, Integer.BYTES + segments.getFirst().getInt(0), closeReason));
     }
 
     /** Completes a Produce request with {@code acks=0}. */

@@ -1,12 +1,16 @@
 package io.runflat.kafka.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.MalformedDataException;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.security.ClientSession;
+import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -25,7 +29,10 @@ final class RequestDecoder {
     }
 
     /** Throws an unchecked exception if the request is malformed or unsupported. */
-    static DecodedRequest decodeRequest(ByteBuf frame, ApiRegistry registry) {
+    static DecodedRequest decodeRequest(ByteBuf frame, ApiRegistry registry, ClientSession session) {
+        if (session.expectsRawToken()) {
+            return wrapRawToken(frame, registry);
+        }
         short apiKey = getApiKey(frame);
         short version = frame.getShort(frame.readerIndex() + Short.BYTES);
         ApiRegistry.Api api = registry.findApi(apiKey);
@@ -34,6 +41,9 @@ final class RequestDecoder {
                 return createVersionRefusal(api, frame.getInt(frame.readerIndex() + 2 * Short.BYTES));
             }
             throw new MalformedDataException("API key " + apiKey + " version " + version + " is not supported");
+        }
+        if (api.requiresAuthentication() && !session.isAuthenticated()) {
+            throw new MalformedDataException(api.key().name + " precedes SASL authentication");
         }
         if (api.key() != ApiKeys.PRODUCE && frame.readableBytes() > MAX_CONTROL_REQUEST_BYTES) {
             throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
@@ -46,6 +56,15 @@ final class RequestDecoder {
         return new DecodedRequest(api, header, body, reader.getRecordRanges());
     }
 
+    private static DecodedRequest wrapRawToken(ByteBuf frame, ApiRegistry registry) {
+        short apiKey = ApiKeys.SASL_AUTHENTICATE.id;
+        return new DecodedRequest(
+                Objects.requireNonNull(registry.findApi(apiKey)),
+                new RequestHeaderData().setRequestApiKey(apiKey),
+                new SaslAuthenticateRequestData().setAuthBytes(ByteBufUtil.getBytes(frame)),
+                new IntArrayList());
+    }
+
     /** A client that is newer than the broker expects a version 0 response and retries on the same connection. */
     private static DecodedRequest createVersionRefusal(ApiRegistry.Api api, int correlationId) {
         ApiVersionsResponseData response =
@@ -56,7 +75,8 @@ final class RequestDecoder {
                         .setMinVersion(api.minVersion())
                         .setMaxVersion(api.maxVersion()));
         return new DecodedRequest(
-                new ApiRegistry.Api(api.key(), (short) 0, (short) 0, (_, context) -> context.sendResponse(response)),
+                new ApiRegistry.Api(
+                        api.key(), (short) 0, (short) 0, false, (_, context) -> context.sendResponse(response)),
                 new RequestHeaderData().setRequestApiKey(api.key().id).setCorrelationId(correlationId),
                 new ApiVersionsRequestData(),
                 new IntArrayList());

@@ -96,12 +96,12 @@ final class ResponseQueue {
                 fetchInFlight = null;
             }
             request.notifyWriteListener();
+            writeSegments(outcome.segments(), outcome.sizeBytes());
             if (outcome.closeReason() != null) {
                 channel.flush();
                 connection.closeChannel(outcome.closeReason());
                 return;
             }
-            writeSegments(outcome.segments(), outcome.sizeBytes());
         }
         channel.flush();
         connection.dispatchRequests();

@@ -3,8 +3,10 @@ package io.runflat.kafka.offset;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
@@ -22,13 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class LeaderCalls {
     private final Shards shards;
     private final ClusterImage image;
+    private final Permissions permissions;
+    private final AclOperation operation;
     private final Runnable onComplete;
     private final Set<PartitionId> partitionIds = new HashSet<>();
     private final SortedMap<Integer, ShardCalls> callsByShard = new TreeMap<>();
     private final AtomicInteger incompleteShardCount = new AtomicInteger(1);
 
-    /** {@code onComplete} runs on any loop and sees the results of all calls. */
-    LeaderCalls(Shards shards, Runnable onComplete) {
+    /** Each call needs {@code operation} on its topic. {@code onComplete} runs on any loop and sees all results. */
+    LeaderCalls(Shards shards, Permissions permissions, AclOperation operation, Runnable onComplete) {
+        this.permissions = permissions;
+        this.operation = operation;
         this.shards = shards;
         this.image = shards.getImage();
         this.onComplete = onComplete;
@@ -37,7 +43,9 @@ final class LeaderCalls {
     void addCall(String topicName, int index, int leaderEpoch, Consumer<Errors> errorSink, LeaderCall.Action action) {
         PartitionId partitionId =
                 Partitions.findPartitionId(image.topicsByName().get(topicName), index);
-        if (partitionId == null) {
+        if (!permissions.isAllowedOnTopic(operation, topicName)) {
+            errorSink.accept(Errors.TOPIC_AUTHORIZATION_FAILED);
+        } else if (partitionId == null) {
             errorSink.accept(Errors.UNKNOWN_TOPIC_OR_PARTITION);
         } else if (!partitionIds.add(partitionId)) {
             errorSink.accept(Errors.INVALID_REQUEST);

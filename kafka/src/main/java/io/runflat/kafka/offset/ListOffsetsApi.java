@@ -1,8 +1,10 @@
 package io.runflat.kafka.offset;
 
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -28,12 +30,19 @@ public final class ListOffsetsApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.LIST_OFFSETS, 1, 11, ListOffsetsRequestData.class, this::listOffsets);
+        registry.register(
+                ApiKeys.LIST_OFFSETS,
+                1,
+                11,
+                ListOffsetsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::listOffsets);
     }
 
     private void listOffsets(ListOffsetsRequestData request, RequestContext context) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
-        LeaderCalls calls = new LeaderCalls(shards, () -> context.sendResponse(response));
+        LeaderCalls calls = new LeaderCalls(
+                shards, context.getPermissions(), AclOperation.DESCRIBE, () -> context.sendResponse(response));
         for (ListOffsetsTopic topic : request.topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(topic.name());
             response.topics().add(topicResponse);

@@ -1,12 +1,14 @@
 package io.runflat.kafka.offset;
 
 import io.runflat.common.LogPosition;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
@@ -37,13 +39,25 @@ public final class LogRangeApis implements ApiFamily {
     @Override
     public void registerHandlers(ApiRegistry registry) {
         registry.register(
-                ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4, OffsetForLeaderEpochRequestData.class, this::findEpochEnds);
-        registry.register(ApiKeys.DELETE_RECORDS, 0, 2, DeleteRecordsRequestData.class, this::deleteRecords);
+                ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+                2,
+                4,
+                OffsetForLeaderEpochRequestData.class,
+                AccessRule.checkInHandler(),
+                this::findEpochEnds);
+        registry.register(
+                ApiKeys.DELETE_RECORDS,
+                0,
+                2,
+                DeleteRecordsRequestData.class,
+                AccessRule.checkInHandler(),
+                this::deleteRecords);
     }
 
     private void findEpochEnds(OffsetForLeaderEpochRequestData request, RequestContext context) {
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
-        LeaderCalls calls = new LeaderCalls(shards, () -> context.sendResponse(response));
+        LeaderCalls calls = new LeaderCalls(
+                shards, context.getPermissions(), AclOperation.DESCRIBE, () -> context.sendResponse(response));
         for (OffsetForLeaderTopic topic : request.topics()) {
             OffsetForLeaderTopicResult topicResult = new OffsetForLeaderTopicResult().setTopic(topic.topic());
             response.topics().add(topicResult);
@@ -68,7 +82,8 @@ public final class LogRangeApis implements ApiFamily {
 
     private void deleteRecords(DeleteRecordsRequestData request, RequestContext context) {
         DeleteRecordsResponseData response = new DeleteRecordsResponseData();
-        LeaderCalls calls = new LeaderCalls(shards, () -> context.sendResponse(response));
+        LeaderCalls calls = new LeaderCalls(
+                shards, context.getPermissions(), AclOperation.DELETE, () -> context.sendResponse(response));
         int timeoutMs = RequestTimeouts.limitTimeout(request.timeoutMs());
         for (DeleteRecordsTopic topic : request.topics()) {
             DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());

@@ -2,6 +2,7 @@ package io.runflat.kafka.produce;
 
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
@@ -25,7 +26,8 @@ public final class ProduceApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.PRODUCE, 3, 13, ProduceRequestData.class, this::handleRequest);
+        registry.register(
+                ApiKeys.PRODUCE, 3, 13, ProduceRequestData.class, AccessRule.checkInHandler(), this::handleRequest);
     }
 
     private void handleRequest(ProduceRequestData request, RequestContext context) {

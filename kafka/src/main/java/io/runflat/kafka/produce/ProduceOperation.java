@@ -44,6 +44,7 @@ final class ProduceOperation {
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
         this.arrivalTimeMs = getClock().getMonotonicMs();
+        response.setThrottleTimeMs(request.chargeProduceQuota());
     }
 
     short getVersion() {

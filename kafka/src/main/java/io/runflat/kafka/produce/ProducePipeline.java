@@ -1,11 +1,13 @@
 package io.runflat.kafka.produce;
 
 import io.runflat.common.PartitionId;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,11 +45,14 @@ final class ProducePipeline {
             appends.add(new ShardAppend(operation, queue));
         }
         unknownPartitions.removeExpired(operation);
+        Permissions permissions = request.getPermissions();
         int recordsOrdinal = 0;
         for (TopicProduceData topicData : data.topicData()) {
             TopicReference reference = new TopicReference(topicData.name(), topicData.topicId());
             TopicInfo topic = reference.findTopic(connection.getShard().getImage());
-            ApiError topicError = checkTopic(data, topic);
+            ApiError topicError = permissions.isAllowedOnTopic(AclOperation.WRITE, reference, topic)
+                    ? checkTopic(data, topic)
+                    : new ApiError(Errors.TOPIC_AUTHORIZATION_FAILED);
             TopicProduceResponse topicResponse = operation.addTopicResponse(topicData);
             for (PartitionProduceData partitionData : topicData.partitionData()) {
                 PartitionProduceResponse response = new PartitionProduceResponse().setIndex(partitionData.index());

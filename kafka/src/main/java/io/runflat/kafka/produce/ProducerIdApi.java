@@ -4,10 +4,13 @@ import io.runflat.common.EventLoop;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.ControllerError;
+import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayDeque;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -43,7 +46,13 @@ public final class ProducerIdApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(ApiKeys.INIT_PRODUCER_ID, 0, 5, InitProducerIdRequestData.class, this::initProducerId);
+        registry.register(
+                ApiKeys.INIT_PRODUCER_ID,
+                0,
+                5,
+                InitProducerIdRequestData.class,
+                new AccessRule.Conditional<>(ProducerIdApi::isAllowed, Errors.CLUSTER_AUTHORIZATION_FAILED),
+                this::initProducerId);
     }
 
     public void startPrefetching() {
@@ -52,6 +61,13 @@ public final class ProducerIdApi implements ApiFamily {
 
     public void stopPrefetching() {
         stopped = true;
+    }
+
+    private static boolean isAllowed(InitProducerIdRequestData request, Permissions permissions) {
+        // A transactional producer is refused in any case, with its own error.
+        return request.transactionalId() != null
+                || permissions.isAllowedOnCluster(AclOperation.IDEMPOTENT_WRITE)
+                || permissions.isAllowedOnAnyTopic(AclOperation.WRITE);
     }
 
     private void initProducerId(InitProducerIdRequestData request, RequestContext context) {

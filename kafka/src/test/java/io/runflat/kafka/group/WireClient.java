@@ -3,6 +3,7 @@ package io.runflat.kafka.group;
 import io.runflat.common.EventLoop;
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,13 +14,14 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
 
 /** Calls the handlers of one broker. Requests and responses pass through the codec of their version. */
 final class WireClient {
     private final GroupCluster cluster;
     private final int brokerId;
     private final ApiRegistry registry = new ApiRegistry();
+
+    Permissions permissions = Permissions.UNRESTRICTED;
 
     WireClient(GroupCluster cluster, int brokerId) {
         this.cluster = cluster;
@@ -79,8 +81,8 @@ final class WireClient {
         }
 
         @Override
-        public KafkaPrincipal getPrincipal() {
-            return KafkaPrincipal.ANONYMOUS;
+        public Permissions getPermissions() {
+            return permissions;
         }
 
         @Override

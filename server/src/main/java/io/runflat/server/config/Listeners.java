@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -16,10 +17,8 @@ import java.util.TreeMap;
 public record Listeners(
         NavigableMap<String, Endpoint> bound, NavigableMap<String, Endpoint> advertised, String internalName) {
     static final String PLAINTEXT = "PLAINTEXT";
-    static final String SECURITY_IS_UNSUPPORTED = "TLS and SASL are not supported";
 
     private static final String LOOPBACK_HOST = "127.0.0.1";
-    private static final List<String> SECURE_PROTOCOLS = List.of("SSL", "SASL_SSL", "SASL_PLAINTEXT");
 
     public Endpoint getInternalEndpoint() {
         return Objects.requireNonNull(advertised.get(internalName));
@@ -32,12 +31,19 @@ public record Listeners(
             throw values.createConflict(
                     Settings.LISTENERS, "a broker must not have a listener that is in controller.listener.names");
         }
+        Optional<SecurityProtocol> protocol = values.findValue(Settings.INTER_BROKER_PROTOCOL);
         values.deriveDefault(
-                Settings.INTER_BROKER_LISTENER_NAME, configured.size() == 1 ? configured.firstKey() : PLAINTEXT);
+                Settings.INTER_BROKER_LISTENER_NAME,
+                configured.size() == 1 ? configured.firstKey() : protocol.orElse(SecurityProtocol.PLAINTEXT));
         String internalName = values.getValue(Settings.INTER_BROKER_LISTENER_NAME);
         if (!configured.containsKey(internalName)) {
             throw values.createConflict(
                     Settings.INTER_BROKER_LISTENER_NAME, "expected one of the listeners " + configured.keySet());
+        }
+        if (protocol.isPresent() && protocol.get() != SecurityProtocol.resolveProtocol(values, internalName)) {
+            throw values.createConflict(
+                    Settings.INTER_BROKER_PROTOCOL,
+                    "the inter-broker listener " + internalName + " has another protocol");
         }
         return createListeners(values, configured, resolveAdvertised(values, configured), internalName);
     }
@@ -91,7 +97,6 @@ public record Listeners(
         }
         NavigableMap<String, Endpoint> bound = new TreeMap<>();
         configured.forEach((name, endpoint) -> {
-            checkProtocol(values, name);
             String advertisedHost = Objects.requireNonNull(advertised.get(name)).host();
             boolean bindsLoopback = endpoint.host().isEmpty() && isLoopbackHost(advertisedHost);
             bound.put(name, bindsLoopback ? new Endpoint(advertisedHost, endpoint.port()) : endpoint);
@@ -99,21 +104,7 @@ public record Listeners(
         return new Listeners(bound, advertised, internalName);
     }
 
-    private static boolean isLoopbackHost(String host) {
+    static boolean isLoopbackHost(String host) {
         return host.equalsIgnoreCase("localhost") || host.matches("127(\\.\\d+){3}") || host.equals("::1");
-    }
-
-    /** As in Kafka, a listener that is named after a protocol uses that protocol unless it is mapped. */
-    private static void checkProtocol(SettingValues values, String listenerName) {
-        String protocol = toMap(values.findValue(Settings.LISTENER_SECURITY_PROTOCOL_MAP)
-                        .orElse(List.of()))
-                .getOrDefault(listenerName, listenerName);
-        if (SECURE_PROTOCOLS.contains(protocol)) {
-            throw values.createConflict(
-                    Settings.LISTENERS,
-                    "listener " + listenerName + " has the security protocol " + protocol + ", but "
-                            + SECURITY_IS_UNSUPPORTED + "; expected " + PLAINTEXT
-                            + " in listener.security.protocol.map");
-        }
     }
 }

@@ -28,8 +28,9 @@ public final class NodeConfig {
     private final long memoryBytesPerDirectory;
     private final SortedMap<Integer, Endpoint> voters;
     private final Listeners listeners;
+    private final NodeSecurity security;
 
-    private NodeConfig(SettingValues values, Machine machine) {
+    private NodeConfig(SettingValues values, Machine machine, Consumer<String> warningHandler) {
         this.values = values;
         memoryBytesPerDirectory = machine.memoryBytes() / getDirectories().size();
         voters = Listeners.toMap(values.getValue(Settings.CONTROLLER_QUORUM_VOTERS));
@@ -37,12 +38,13 @@ public final class NodeConfig {
             throw values.createConflict(Settings.CONTROLLER_QUORUM_VOTERS, "two controllers have the same address");
         }
         listeners = getRole() == Role.BROKER ? validateBroker(machine) : validateController();
+        security = new NodeSecurity(values, listeners, getRole(), warningHandler);
     }
 
     /** @throws ConfigException if the node cannot start with {@code entries} */
     public static NodeConfig parseEntries(
             Map<String, String> entries, Machine machine, Consumer<String> warningHandler) {
-        return new NodeConfig(SettingValues.validateEntries(entries, warningHandler), machine);
+        return new NodeConfig(SettingValues.validateEntries(entries, warningHandler), machine, warningHandler);
     }
 
     public Role getRole() {
@@ -63,6 +65,10 @@ public final class NodeConfig {
 
     public Listeners getListeners() {
         return listeners;
+    }
+
+    public NodeSecurity getSecurity() {
+        return security;
     }
 
     public Optional<Path> findFaultControlFile() {
@@ -114,7 +120,8 @@ public final class NodeConfig {
                 values.getValue(Settings.CONNECTIONS_MAX_IDLE_MS),
                 values.getValue(Settings.QUEUED_MAX_REQUEST_BYTES),
                 values.getValue(Settings.QUEUED_MAX_RESPONSE_BYTES),
-                values.describeBrokerSettings());
+                values.describeBrokerSettings(),
+                security.getClientConfig());
     }
 
     private TopicDefaults createTopicDefaults() {

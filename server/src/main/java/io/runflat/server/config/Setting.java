@@ -24,11 +24,22 @@ record Setting<T>(
     /** @throws ConfigException with the name, the value and the valid range */
     T parseValue(String text) {
         try {
-            checkSyntax(text);
+            if (!isSecret()) {
+                checkSyntax(text);
+            }
             return format.parser().apply(text);
         } catch (IllegalArgumentException e) {
             throw new ConfigException("Invalid " + name + "=" + escapeInvisible(text) + ": " + describeError(e), e);
         }
+    }
+
+    boolean isSecret() {
+        return format.equals(ValueFormat.SECRET);
+    }
+
+    /** Returns the same setting under the key of a listener's override. */
+    Setting<T> createOverride(String key) {
+        return new Setting<>(key, role, format, false, defaultValue, documentation);
     }
 
     static String escapeInvisible(String text) {

@@ -4,21 +4,36 @@ import io.runflat.kafka.KafkaServerConfig.BrokerSetting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The entries of one properties file, each valid on its own, and the defaults of the other settings. */
 final class SettingValues {
+    private static final Pattern OVERRIDE_KEY =
+            Pattern.compile(Pattern.quote(SecuritySettings.LISTENER_PREFIX) + "([\\w-]+)\\.(.+)");
+
     private final Map<String, String> explicitValues = new HashMap<>();
     private final Map<String, String> derivedDefaults = new HashMap<>();
+
+    /** By listener name and then by setting name. */
+    private final SortedMap<String, Map<String, String>> listenerOverrides = new TreeMap<>();
 
     private SettingValues() {}
 
     /** @throws ConfigException that lists every unknown, invalid and missing setting */
     static SettingValues validateEntries(Map<String, String> entries, Consumer<String> warningHandler) {
+        if (entries.keySet().stream().anyMatch(key -> key.startsWith("-----END"))) {
+            // Each line of the key would be reported as an unknown setting.
+            throw new ConfigException("PEM text spans several lines; end each line but the last with a backslash");
+        }
         SettingValues values = new SettingValues();
         List<String> problems = new ArrayList<>();
         entries.forEach((key, text) -> {
@@ -58,6 +73,26 @@ final class SettingValues {
         return Optional.ofNullable(explicitValues.get(name));
     }
 
+    Set<String> getOverriddenListenerNames() {
+        return listenerOverrides.keySet();
+    }
+
+    Optional<String> findOverrideText(String listenerName, String name) {
+        return Optional.ofNullable(
+                listenerOverrides.getOrDefault(listenerName, Map.of()).get(name));
+    }
+
+    /** Returns the listener's override, or else the explicit value for all listeners. */
+    Optional<String> findListenerText(String listenerName, String name) {
+        return findOverrideText(listenerName, name).or(() -> findExplicitText(name));
+    }
+
+    <T> T getListenerValue(String listenerName, Setting<T> setting) {
+        return findOverrideText(listenerName, setting.name())
+                .map(setting::parseValue)
+                .orElseGet(() -> getValue(setting));
+    }
+
     /** Sets a value that the file gave in another unit. */
     void setIfAbsent(String name, long value) {
         explicitValues.putIfAbsent(name, Long.toString(value));
@@ -82,9 +117,14 @@ final class SettingValues {
             if (setting.role() != Role.CONTROLLER) {
                 boolean isDefault = !explicitValues.containsKey(setting.name());
                 findText(setting)
-                        .ifPresent(text -> descriptions.put(setting.name(), new BrokerSetting(text, isDefault)));
+                        .ifPresent(text -> descriptions.put(
+                                setting.name(), new BrokerSetting(setting.isSecret() ? null : text, isDefault)));
             }
         }
+        listenerOverrides.forEach((listenerName, overrides) -> overrides.forEach((name, text) -> descriptions.put(
+                SecuritySettings.LISTENER_PREFIX + listenerName.toLowerCase(Locale.ROOT) + "." + name,
+                new BrokerSetting(
+                        Objects.requireNonNull(Settings.findSetting(name)).isSecret() ? null : text, false))));
         return descriptions;
     }
 
@@ -94,15 +134,25 @@ final class SettingValues {
     }
 
     private void addEntry(String key, String text, Consumer<String> warningHandler) {
-        Setting<?> setting = Settings.findSetting(key);
-        if (setting == null) {
-            UnknownSettings.checkKey(key, warningHandler);
+        Matcher override = OVERRIDE_KEY.matcher(key);
+        String name = override.matches() ? override.group(2) : key;
+        Setting<?> setting = Settings.findSetting(name);
+        if (setting == null || (override.matches() && !SecuritySettings.isPerListener(setting))) {
+            // Kafka has many overrides that mean nothing here, but a misspelled TLS override must not be ignored.
+            UnknownSettings.checkKey(setting == null && name.startsWith("ssl.") ? name : key, warningHandler);
             return;
         }
+        Map<String, String> target = override.matches()
+                ? listenerOverrides.computeIfAbsent(override.group(1).toUpperCase(Locale.ROOT), _ -> new HashMap<>())
+                : explicitValues;
         boolean mayBeEmpty = !setting.isRequired() && setting.defaultValue() == null;
-        if (!text.isEmpty() || !mayBeEmpty) {
-            setting.parseValue(text);
-            explicitValues.put(key, text);
+        if (text.isEmpty()
+                && (setting.equals(SecuritySettings.ENDPOINT_IDENTIFICATION) || (mayBeEmpty && override.matches()))) {
+            // These empty values mean "off", not "default".
+            target.put(name, text);
+        } else if (!text.isEmpty() || !mayBeEmpty) {
+            setting.createOverride(key).parseValue(text);
+            target.put(name, text);
         }
     }
 }

@@ -69,13 +69,19 @@ final class Settings {
             AddressFormats.LISTENER_NAME,
             null,
             "The only listener of a broker that accepts replication. It serves clients too. Default: the only listener,"
-                    + " or else `PLAINTEXT`.");
+                    + " or else the one named by `security.inter.broker.protocol`.");
     static final Setting<List<Map.Entry<String, String>>> LISTENER_SECURITY_PROTOCOL_MAP = define(
             "listener.security.protocol.map",
             null,
             AddressFormats.PROTOCOLS,
             null,
-            "The protocol of each listener. Only `PLAINTEXT`, the default, is supported.");
+            "The protocol of each listener: `PLAINTEXT`, `SSL`, `SASL_PLAINTEXT` or `SASL_SSL`; see [security](security.md).");
+    static final Setting<SecurityProtocol> INTER_BROKER_PROTOCOL = define(
+            "security.inter.broker.protocol",
+            null,
+            createChoice(List.of(SecurityProtocol.values()), ""),
+            null,
+            "Selects the inter-broker listener that is named after this protocol. Default: `PLAINTEXT`.");
     static final Setting<Path> FAULT_INJECTION_CONTROL_FILE = define(
             "fault.injection.control.file",
             null,
@@ -269,12 +275,7 @@ final class Settings {
                 createChoice(List.of(true), "topic deletion cannot be disabled"),
                 true,
                 "Topic deletion cannot be disabled.");
-        define(
-                "security.inter.broker.protocol",
-                null,
-                createChoice(List.of(Listeners.PLAINTEXT), Listeners.SECURITY_IS_UNSUPPORTED),
-                Listeners.PLAINTEXT,
-                "The protocol between brokers.");
+        SecuritySettings.getAllSettings().forEach(Settings::addSetting);
     }
 
     private Settings() {}

@@ -21,7 +21,7 @@ final class UnknownSettings {
 
     /** Kafka settings that cannot be ignored, because their user relies on a protection or a location. */
     private static final Map<String, String> REFUSAL_REASONS = Map.of(
-            "authorizer.class.name", "there is no authorization",
+            "principal.builder.class", "there are no principal plugins; use ssl.principal.mapping.rules",
             "alter.config.policy.class.name", "there are no policy plugins",
             "create.topic.policy.class.name", "there are no policy plugins",
             "config.providers", "variables in values are not substituted",

@@ -16,6 +16,9 @@ record ValueFormat<T>(String description, Function<String, T> parser) {
     private static final int MAX_TEXT_LENGTH = 255;
 
     static final ValueFormat<Boolean> BOOLEAN = createChoice(List.of(true, false), "");
+    /** Never printed, and never reported by DescribeConfigs. */
+    static final ValueFormat<String> SECRET = new ValueFormat<>("a secret", text -> text);
+
     static final ValueFormat<Path> PATH = new ValueFormat<>("a path", Path::of);
     static final ValueFormat<String> TEXT = new ValueFormat<>("1 to " + MAX_TEXT_LENGTH + " characters", text -> {
         if (text.length() > MAX_TEXT_LENGTH) {

@@ -2,16 +2,17 @@ package io.runflat.server.process;
 
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.runflat.common.Clock;
 import io.runflat.common.Endpoint;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.group.GroupApis;
+import io.runflat.kafka.security.ConnectionCounter;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerEnvironment;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.IoLoops;
 import io.runflat.transport.netty.NettyEventLoop;
-import io.runflat.transport.netty.SocketListener;
 import io.runflat.transport.netty.ThreadEventLoop;
 import java.io.File;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,15 +56,33 @@ final class BrokerProcess extends NodeProcess {
                 node.getDirectories(),
                 List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())));
         Components started = new Components(node, kafkaServer);
+        ConnectionCounter connections =
+                new ConnectionCounter(config.getSecurity().getClientConfig().limits(), Clock.SYSTEM);
         // Binding precedes registration, so a duplicate process fails before it can replace the running one.
         for (Map.Entry<String, Endpoint> listener :
                 config.getListeners().bound().entrySet()) {
             String name = listener.getKey();
             Consumer<Channel> clientInitializer = channel -> acceptClient(started, channel, name);
-            Consumer<Channel> initializer = name.equals(config.getListeners().internalName())
-                    ? channel -> transport.acceptChannel(channel, clientInitializer)
-                    : clientInitializer;
-            SocketListener.bind(listener.getValue(), controlLoop, shardLoops, networkAllocator, initializer);
+            if (name.equals(config.getListeners().internalName())) {
+                // The limits apply once a channel turns out to be a client's, so that clients cannot exclude
+                // replication.
+                Consumer<Channel> limitedInitializer = connections.limitInitializer(clientInitializer);
+                listenerBinder.bindListener(
+                        name,
+                        listener.getValue(),
+                        controlLoop,
+                        shardLoops,
+                        UnaryOperator.identity(),
+                        channel -> transport.acceptChannel(channel, limitedInitializer));
+            } else {
+                listenerBinder.bindListener(
+                        name,
+                        listener.getValue(),
+                        controlLoop,
+                        shardLoops,
+                        connections::limitInitializer,
+                        clientInitializer);
+            }
         }
         components = started;
         node.start().join();

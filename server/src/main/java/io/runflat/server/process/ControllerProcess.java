@@ -7,13 +7,14 @@ import io.runflat.controller.raft.RatisMetadataLog;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.ControllerNode;
 import io.runflat.transport.netty.NettyEventLoop;
-import io.runflat.transport.netty.SocketListener;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A controller with one port, which serves Raft and the brokers. */
 final class ControllerProcess extends NodeProcess {
@@ -37,14 +38,22 @@ final class ControllerProcess extends NodeProcess {
                 controllerLoop,
                 raftLoop,
                 error -> fatalErrorHandler.accept(Objects.requireNonNullElse(error.getMessage(), error.toString())));
+        // Clients must not be able to predict the formation ID, from which the decoy salts of SCRAM are derived.
         node = new ControllerNode(
-                controllerConfig, controllerLoop, transport, log, new SplittableRandom(), fatalErrorHandler);
+                controllerConfig, controllerLoop, transport, log, new SecureRandom(), fatalErrorHandler);
     }
 
     @Override
     void startNode() throws IOException {
-        for (Endpoint endpoint : config.getListeners().bound().values()) {
-            SocketListener.bind(endpoint, raftLoop, List.of(raftLoop), networkAllocator, transport::acceptChannel);
+        for (Map.Entry<String, Endpoint> listener :
+                config.getListeners().bound().entrySet()) {
+            listenerBinder.bindListener(
+                    listener.getKey(),
+                    listener.getValue(),
+                    raftLoop,
+                    List.of(raftLoop),
+                    UnaryOperator.identity(),
+                    transport::acceptChannel);
         }
         node.start().join();
     }

@@ -28,12 +28,15 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
     final ByteBufAllocator networkAllocator = ByteBufAllocator.DEFAULT;
 
     final NettyTransport transport;
+    final ListenerBinder listenerBinder;
     private final Optional<FaultInjector> faultInjector;
 
     NodeProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
-        transport = new NettyTransport(config.getClusterId(), networkAllocator);
+        transport = new NettyTransport(
+                config.getClusterId(), networkAllocator, config.getSecurity().createInternalSecurity());
+        listenerBinder = new ListenerBinder(config.getSecurity(), networkAllocator);
         faultInjector = config.findFaultControlFile()
                 .map(file -> FaultInjector.start(file, ThreadEventLoop.start("fault-injection")));
     }

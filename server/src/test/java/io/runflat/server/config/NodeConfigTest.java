@@ -46,7 +46,7 @@ class NodeConfigTest {
             listeners=A://:1;advertised.listeners=A://b1.example.com:2 | :1 | b1.example.com:2
             listeners=A://0.0.0.0:1;advertised.listeners=A://localhost:1 | 0.0.0.0:1 | localhost:1
             listeners=A://[::1]:1 | [::1]:1 | [::1]:1
-            listeners=SSL://h:1;listener.security.protocol.map=SSL:PLAINTEXT,X:SASL_SSL | h:1 | h:1
+            listeners=SSL://h:1;listener.security.protocol.map=SSL:PLAINTEXT,X:PLAINTEXT | h:1 | h:1
             """)
     void resolvesBoundAndAdvertisedAddresses(String overrides, String expectedBound, String expectedAdvertised) {
         Listeners listeners = parseConfig(overrides).getListeners();
@@ -94,8 +94,8 @@ class NodeConfigTest {
             listeners=A://:1,B://:2 | Missing inter.broker.listener.name: expected one of the listeners [A, B]
             listeners=A://0.0.0.0:1 | Missing advertised.listeners: clients cannot connect to 0.0.0.0:1
             listeners=CONTROLLER://:1 | a broker must not have
-            listeners=SSL://:1 | TLS and SASL are not supported
-            listeners=A://:1;listener.security.protocol.map=A:SASL_SSL | TLS and SASL are not supported
+            listeners=SSL://:1 | expected TLS on both or on neither
+            listeners=A://:1;listener.security.protocol.map=A:SASL_SSL | no entry for listener CONTROLLER
             advertised.listeners=B://h:1 | B is not one of the listeners [PLAINTEXT]
             controller.quorum.voters=2@h:1,2@h:2 | 2 occurs twice
             controller.quorum.voters=2@h:1,3@h:1 | same address
@@ -103,7 +103,7 @@ class NodeConfigTest {
             group.min.session.timeout.ms=2000000 | exceeds group.max.session.timeout.ms=1800000
             min.insync.replicas=0 | min.insync.replicas=0: expected an integer from 1
             log.cleanup.policy=compact | Invalid log.cleanup.policy=compact: compaction is not supported; expected delete
-            authorizer.class.name=X | there is no authorization
+            authorizer.class.name=X | there are no authorizer plugins
             min.insync.replica=2 | did you mean min.insync.replicas?
             NUM_PARTITIONS=2 | did you mean num.partitions?
             retention.ms=2 | did you mean log.retention.ms?
@@ -123,11 +123,11 @@ class NodeConfigTest {
 
     @Test
     void warnsAboutIgnoredSettingsWithoutTheirValues() {
-        parseConfig("num.io.threads=8;ssl.key.password=secret;broker.session.timeout.ms=9000;broker.rack=");
+        parseConfig("num.io.threads=8;sasl.jaas.config=secret;broker.session.timeout.ms=9000;broker.rack=");
         assertThat(warnings)
                 .containsExactly(
                         "num.io.threads is a Kafka setting that has no meaning in Runflat, and is ignored",
-                        "ssl.key.password is a Kafka setting that has no meaning in Runflat, and is ignored",
+                        "sasl.jaas.config is a Kafka setting that has no meaning in Runflat, and is ignored",
                         "broker.session.timeout.ms is a controller setting, and is ignored on a broker");
     }
 

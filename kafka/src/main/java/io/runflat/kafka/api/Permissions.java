@@ -1,0 +1,113 @@
+package io.runflat.kafka.api;
+
+import static io.runflat.metadata.security.AclOperation.ALTER;
+import static io.runflat.metadata.security.AclOperation.ALTER_CONFIGS;
+import static io.runflat.metadata.security.AclOperation.CLUSTER_ACTION;
+import static io.runflat.metadata.security.AclOperation.CREATE;
+import static io.runflat.metadata.security.AclOperation.DELETE;
+import static io.runflat.metadata.security.AclOperation.DESCRIBE;
+import static io.runflat.metadata.security.AclOperation.DESCRIBE_CONFIGS;
+import static io.runflat.metadata.security.AclOperation.IDEMPOTENT_WRITE;
+import static io.runflat.metadata.security.AclOperation.READ;
+import static io.runflat.metadata.security.AclOperation.WRITE;
+
+import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.AclOperation;
+import io.runflat.metadata.security.AclSet;
+import io.runflat.metadata.security.ResourcePattern;
+import io.runflat.metadata.security.ResourceType;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one client may do under one version of the ACLs. A change of the ACLs gives a new instance. Thread-safe. */
+public final class Permissions {
+    /** For a super user, and for everyone while authorization is off. */
+    public static final Permissions UNRESTRICTED = new Permissions(null, "", "", false);
+
+    private static final int MAX_CACHED_TOPIC_COUNT = 1024;
+    private static final int MAX_CACHED_NAME_LENGTH = 249;
+    private static final int TOPIC_OPERATIONS =
+            AclOperation.encodeSet(READ, WRITE, CREATE, DELETE, ALTER, DESCRIBE, DESCRIBE_CONFIGS, ALTER_CONFIGS);
+    private static final int GROUP_OPERATIONS =
+            AclOperation.encodeSet(READ, DELETE, DESCRIBE, DESCRIBE_CONFIGS, ALTER_CONFIGS);
+    private static final int CLUSTER_OPERATIONS = AclOperation.encodeSet(
+            CREATE, ALTER, DESCRIBE, CLUSTER_ACTION, DESCRIBE_CONFIGS, ALTER_CONFIGS, IDEMPOTENT_WRITE);
+
+    private final @Nullable AclSet acls;
+    private final String principal;
+    private final String host;
+    private final boolean allowIfNoAcl;
+
+    /** Makes the check of a Produce or Fetch request one lookup per topic. */
+    private final Map<String, Integer> topicOperations = new ConcurrentHashMap<>();
+
+    /** A null {@code acls} allows everything. */
+    public Permissions(@Nullable AclSet acls, String principal, String host, boolean allowIfNoAcl) {
+        this.acls = acls;
+        this.principal = principal;
+        this.host = host;
+        this.allowIfNoAcl = allowIfNoAcl;
+    }
+
+    public boolean isAllowedOnTopic(AclOperation operation, String topicName) {
+        return (getTopicOperations(topicName) & operation.getBit()) != 0;
+    }
+
+    public boolean isAllowedOnAnyTopic(AclOperation operation) {
+        return acls == null || acls.isAllowedOnAnyTopic(principal, host, operation, allowIfNoAcl);
+    }
+
+    public boolean isAllowedOnGroup(AclOperation operation, String groupId) {
+        return (getGroupOperations(groupId) & operation.getBit()) != 0;
+    }
+
+    public boolean isAllowedOnCluster(AclOperation operation) {
+        return (getClusterOperations() & operation.getBit()) != 0;
+    }
+
+    public boolean isCreationAllowed(String topicName) {
+        return isAllowedOnTopic(CREATE, topicName) || isAllowedOnCluster(CREATE);
+    }
+
+    /**
+     * The answer for a name does not depend on whether the topic exists. An unknown ID is allowed, since it has no name
+     * to check and fails anyway.
+     *
+     * @param topic the result of {@link TopicReference#findTopic}
+     */
+    public boolean isAllowedOnTopic(AclOperation operation, TopicReference reference, @Nullable TopicInfo topic) {
+        if (topic != null) {
+            return isAllowedOnTopic(operation, topic.name());
+        }
+        return reference.hasId() || isAllowedOnTopic(operation, reference.name());
+    }
+
+    /** In the format of the protocol's authorized operations, like the two methods below. */
+    public int getTopicOperations(String topicName) {
+        if (acls == null) {
+            return TOPIC_OPERATIONS;
+        }
+        Integer operations = topicOperations.get(topicName);
+        if (operations == null) {
+            operations = computeOperations(ResourceType.TOPIC, topicName) & TOPIC_OPERATIONS;
+            if (topicOperations.size() < MAX_CACHED_TOPIC_COUNT && topicName.length() <= MAX_CACHED_NAME_LENGTH) {
+                topicOperations.put(topicName, operations);
+            }
+        }
+        return operations;
+    }
+
+    public int getGroupOperations(String groupId) {
+        return computeOperations(ResourceType.GROUP, groupId) & GROUP_OPERATIONS;
+    }
+
+    public int getClusterOperations() {
+        return computeOperations(ResourceType.CLUSTER, ResourcePattern.CLUSTER_NAME) & CLUSTER_OPERATIONS;
+    }
+
+    private int computeOperations(ResourceType type, String name) {
+        return acls == null ? ~0 : acls.computeAllowedOperations(principal, host, type, name, allowIfNoAcl);
+    }
+}

@@ -1,0 +1,47 @@
+package io.runflat.kafka.security;
+
+import io.netty.channel.Channel;
+import io.runflat.common.Clock;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.security.Acl;
+import io.runflat.transport.tls.TlsContext;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all sessions of a broker share.
+ *
+ * @param images returns the latest image, on any thread
+ * @param saslExecutor runs key derivation; its queue holds at most one task per connection
+ */
+public record ClientSecurity(
+        SecurityConfig config, Supplier<ClusterImage> images, Executor saslExecutor, ByteQuotas quotas) {
+    public static final String ANONYMOUS = Acl.USER_PREFIX + "ANONYMOUS";
+
+    /** The channel's TLS handshake, if any, is complete. Returns null if its certificate maps to no principal. */
+    public @Nullable ClientSession createSession(Channel channel, String listenerName, Clock clock) {
+        SecurityConfig.Listener listener =
+                config.listeners().getOrDefault(listenerName, SecurityConfig.Listener.ANONYMOUS);
+        String host =
+                channel.remoteAddress() instanceof InetSocketAddress address ? formatHost(address.getAddress()) : "";
+        ClientSession session = new ClientSession(this, listener.saslMechanisms(), host, clock);
+        if (listener.saslMechanisms().isEmpty()) {
+            PrincipalMapper mapper = listener.principalMapper();
+            String subject = TlsContext.findPeerSubject(channel);
+            String principal = mapper == null || subject == null ? ANONYMOUS : mapper.findPrincipal(subject);
+            if (principal == null) {
+                return null;
+            }
+            session.setPrincipal(principal);
+        }
+        return session;
+    }
+
+    /** The form in which ACLs hold an address: canonical, and without an IPv6 scope. */
+    public static String formatHost(InetAddress address) {
+        return address.getHostAddress().replaceFirst("%.*", "");
+    }
+}

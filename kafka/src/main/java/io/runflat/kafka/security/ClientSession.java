@@ -1,0 +1,188 @@
+package io.runflat.kafka.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
+import io.runflat.kafka.api.Permissions;
+import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.AclSet;
+import io.runflat.metadata.security.QuotaKey;
+import io.runflat.metadata.security.ScramMechanism;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity, permissions and quotas of one connection. Authentication belongs to the connection's loop. The other
+ * methods are thread-safe, and follow the latest image.
+ */
+@SuppressWarnings("ReferenceEquality") // Images share the components that did not change.
+public final class ClientSession {
+    /** Bounds the time for which a connection is not read. The rest of the debt follows the next request. */
+    private static final long MAX_THROTTLE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private static final long NOT_MUTED = Long.MIN_VALUE;
+
+    private record CachedPermissions(AclSet acls, Permissions permissions) {}
+
+    private record CachedLimits(
+            Map<QuotaKey, Long> quotas,
+            String clientId,
+            ByteQuotas.@Nullable Limit produce,
+            ByteQuotas.@Nullable Limit fetch) {}
+
+    private final ClientSecurity security;
+    private final List<String> saslMechanisms;
+    private final String host;
+    private final Clock clock;
+    private final AtomicLong mutedUntilNanos = new AtomicLong(NOT_MUTED);
+
+    private @Nullable SaslExchange exchange;
+    private boolean usesRawTokens;
+    private volatile @Nullable String principal;
+    private volatile @Nullable CachedPermissions cachedPermissions;
+    private volatile @Nullable CachedLimits cachedLimits;
+
+    ClientSession(ClientSecurity security, List<String> saslMechanisms, String host, Clock clock) {
+        this.security = security;
+        this.saslMechanisms = saslMechanisms;
+        this.host = host;
+        this.clock = clock;
+    }
+
+    public SecurityConfig.Limits getLimits() {
+        return security.config().limits();
+    }
+
+    public boolean isAuthenticated() {
+        return principal != null;
+    }
+
+    public List<String> getSaslMechanisms() {
+        return saslMechanisms;
+    }
+
+    public boolean hasExchange() {
+        return exchange != null;
+    }
+
+    /** After SaslHandshake version 0, tokens travel in frames without a Kafka header. */
+    public boolean expectsRawToken() {
+        return exchange != null && usesRawTokens;
+    }
+
+    /** {@code mechanismName} is one of {@link #getSaslMechanisms}. */
+    public void startExchange(String mechanismName, boolean hasRawTokens) {
+        usesRawTokens = hasRawTokens;
+        exchange = Arrays.stream(ScramMechanism.values())
+                .filter(mechanism -> mechanism.getSaslName().equals(mechanismName))
+                .<SaslExchange>map(mechanism ->
+                        new ScramExchange(mechanism, () -> UUID.randomUUID().toString()))
+                .findFirst()
+                .orElseGet(PlainExchange::new);
+    }
+
+    /** Invokes {@code callback} on {@code loop}, which is the connection's. */
+    public void evaluateToken(byte[] token, Channel channel, EventLoop loop, Consumer<SaslStep> callback) {
+        SaslExchange current = Objects.requireNonNull(exchange);
+        security.saslExecutor().execute(() -> {
+            Credentials credentials =
+                    new Credentials(security.images().get(), security.config().bootstrapUser());
+            SaslStep step = channel.isOpen()
+                    ? current.evaluateToken(new String(token, UTF_8), credentials)
+                    : new SaslStep.Failure("the connection has closed");
+            loop.execute(() -> {
+                if (step instanceof SaslStep.Success success) {
+                    exchange = null;
+                    setPrincipal(Acl.USER_PREFIX + success.user());
+                }
+                callback.accept(step);
+            });
+        });
+    }
+
+    /** Returns the same instance until the ACLs change. */
+    public Permissions getPermissions() {
+        AclSet acls = security.images().get().security().acls();
+        CachedPermissions cached = cachedPermissions;
+        if (cached == null || cached.acls() != acls) {
+            SecurityConfig config = security.config();
+            boolean isUnrestricted =
+                    !config.isAuthorizing(acls) || config.superUsers().contains(getPrincipal());
+            cached = new CachedPermissions(
+                    acls,
+                    isUnrestricted
+                            ? Permissions.UNRESTRICTED
+                            : new Permissions(acls, getPrincipal(), host, config.allowIfNoAcl()));
+            cachedPermissions = cached;
+        }
+        return cached.permissions();
+    }
+
+    /** Returns the bytes per second of this client's quota, or {@link Long#MAX_VALUE}. */
+    public long getQuota(QuotaKey.Type type, String clientId) {
+        ByteQuotas.Limit limit = findLimit(type, clientId);
+        return limit == null ? Long.MAX_VALUE : limit.bytesPerSecond();
+    }
+
+    /** Returns the response's {@code throttle_time_ms}, during which the connection is muted. */
+    public int chargeQuota(QuotaKey.Type type, String clientId, int byteCount) {
+        ByteQuotas.Limit limit = byteCount == 0 ? null : findLimit(type, clientId);
+        if (limit == null) {
+            return 0;
+        }
+        long nowNanos = clock.getMonotonicNanos();
+        long throttleNanos = Math.min(security.quotas().chargeBytes(limit, byteCount, nowNanos), MAX_THROTTLE_NANOS);
+        if (throttleNanos > 0) {
+            mutedUntilNanos.accumulateAndGet(nowNanos + throttleNanos, Math::max);
+        }
+        return (int) TimeUnit.NANOSECONDS.toMillis(throttleNanos);
+    }
+
+    /** Returns how long the connection must still ignore requests. It reads the clock only after throttling. */
+    public long getRemainingMuteNanos() {
+        long untilNanos = mutedUntilNanos.get();
+        if (untilNanos == NOT_MUTED) {
+            return 0;
+        }
+        long remainingNanos = untilNanos - clock.getMonotonicNanos();
+        if (remainingNanos <= 0) {
+            mutedUntilNanos.compareAndSet(untilNanos, NOT_MUTED);
+        }
+        return Math.max(remainingNanos, 0);
+    }
+
+    void setPrincipal(String principal) {
+        this.principal = principal;
+    }
+
+    private String getPrincipal() {
+        return Objects.requireNonNull(principal, "The client is not authenticated");
+    }
+
+    private ByteQuotas.@Nullable Limit findLimit(QuotaKey.Type type, String clientId) {
+        Map<QuotaKey, Long> quotas = security.images().get().security().quotas();
+        if (quotas.isEmpty()) {
+            return null;
+        }
+        CachedLimits cached = cachedLimits;
+        if (cached == null || cached.quotas() != quotas || !cached.clientId().equals(clientId)) {
+            String user = getPrincipal().substring(Acl.USER_PREFIX.length());
+            cached = new CachedLimits(
+                    quotas,
+                    clientId,
+                    ByteQuotas.findLimit(quotas, QuotaKey.Type.PRODUCER_BYTE_RATE, user, clientId),
+                    ByteQuotas.findLimit(quotas, QuotaKey.Type.CONSUMER_BYTE_RATE, user, clientId));
+            cachedLimits = cached;
+        }
+        return type == QuotaKey.Type.PRODUCER_BYTE_RATE ? cached.produce() : cached.fetch();
+    }
+}

@@ -1,0 +1,69 @@
+package io.runflat.kafka.security;
+
+import io.netty.channel.Channel;
+import io.runflat.common.Clock;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Enforces {@code max.connections} and {@code max.connections.per.ip}. Thread-safe. */
+public final class ConnectionCounter {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionCounter.class);
+    private static final long WARNING_INTERVAL_MS = 1_000;
+
+    private final SecurityConfig.Limits limits;
+    private final Clock clock;
+    private final Map<InetAddress, Integer> countsByAddress = new HashMap<>();
+    private int totalCount;
+    private long nextWarningMs = Long.MIN_VALUE;
+
+    public ConnectionCounter(SecurityConfig.Limits limits, Clock clock) {
+        this.limits = limits;
+        this.clock = clock;
+    }
+
+    /** Returns an initializer that closes a channel above a limit, and passes the others to {@code initializer}. */
+    public Consumer<Channel> limitInitializer(Consumer<Channel> initializer) {
+        return channel -> {
+            if (channel.remoteAddress() instanceof InetSocketAddress peer && tryAddConnection(peer.getAddress())) {
+                channel.closeFuture().addListener(_ -> removeConnection(peer.getAddress()));
+                initializer.accept(channel);
+            } else {
+                var _ = channel.close();
+            }
+        };
+    }
+
+    synchronized boolean tryAddConnection(InetAddress address) {
+        int addressLimit =
+                limits.connectionCountOverrides().getOrDefault(address, limits.maxConnectionCountPerAddress());
+        if (totalCount >= limits.maxConnectionCount()) {
+            logRefusal(address, "max.connections", limits.maxConnectionCount());
+            return false;
+        }
+        if (countsByAddress.getOrDefault(address, 0) >= addressLimit) {
+            logRefusal(address, "max.connections.per.ip", addressLimit);
+            return false;
+        }
+        totalCount++;
+        countsByAddress.merge(address, 1, Integer::sum);
+        return true;
+    }
+
+    synchronized void removeConnection(InetAddress address) {
+        totalCount--;
+        countsByAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    private void logRefusal(InetAddress address, String settingName, int limit) {
+        long nowMs = clock.getMonotonicMs();
+        if (nowMs >= nextWarningMs) {
+            nextWarningMs = nowMs + WARNING_INTERVAL_MS;
+            LOG.warn("Refusing connections from {}: {}={} is reached", address.getHostAddress(), settingName, limit);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.runflat.kafka.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.runflat.metadata.security.ScramCredential;
+import io.runflat.metadata.security.ScramMechanism;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** RFC 5802 without channel binding. An unknown user fails at the same step as a wrong password. */
+final class ScramExchange implements SaslExchange {
+    private static final Pattern FIRST_MESSAGE = Pattern.compile(
+            "(?<header>[ny],(?:a=(?<authorizationId>[^,]+))?,)(?<bare>n=(?<user>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?)");
+    private static final Pattern FINAL_MESSAGE = Pattern.compile(
+            "(?<signed>c=(?<binding>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]+={0,2})");
+
+    private record FirstRound(String user, String header, String nonce, String transcript) {}
+
+    private final ScramMechanism mechanism;
+    private final Supplier<String> nonceGenerator;
+    private @Nullable FirstRound firstRound;
+
+    ScramExchange(ScramMechanism mechanism, Supplier<String> nonceGenerator) {
+        this.mechanism = mechanism;
+        this.nonceGenerator = nonceGenerator;
+    }
+
+    @Override
+    public SaslStep evaluateToken(String token, Credentials credentials) {
+        return firstRound == null
+                ? evaluateFirstMessage(token, credentials)
+                : evaluateFinalMessage(token, firstRound, credentials);
+    }
+
+    private SaslStep evaluateFirstMessage(String token, Credentials credentials) {
+        Matcher message = FIRST_MESSAGE.matcher(token);
+        if (!message.matches()) {
+            return SaslStep.Failure.MALFORMED;
+        }
+        String authorizationId = message.group("authorizationId");
+        if (authorizationId != null && !authorizationId.equals(message.group("user"))) {
+            return SaslStep.Failure.MALFORMED;
+        }
+        String user = message.group("user").replace("=2C", ",").replace("=3D", "=");
+        ScramCredential parameters = credentials.getParameters(user, mechanism);
+        String nonce = message.group("nonce") + nonceGenerator.get();
+        String challenge = "r=" + nonce + ",s=" + encodeBase64(parameters.salt()) + ",i=" + parameters.iterationCount();
+        firstRound = new FirstRound(user, message.group("header"), nonce, message.group("bare") + "," + challenge);
+        return new SaslStep.Challenge(challenge.getBytes(UTF_8));
+    }
+
+    private SaslStep evaluateFinalMessage(String token, FirstRound first, Credentials credentials) {
+        Matcher message = FINAL_MESSAGE.matcher(token);
+        int proofLength = encodeBase64(new byte[mechanism.getDigestBitCount() / Byte.SIZE])
+                .length();
+        // Older versions of librdkafka send their own nonce once more before the combined one.
+        if (!message.matches()
+                || !message.group("nonce").endsWith(first.nonce())
+                || !message.group("binding").equals(encodeBase64(first.header().getBytes(UTF_8)))
+                || message.group("proof").length() != proofLength) {
+            return SaslStep.Failure.MALFORMED;
+        }
+        ScramCredential credential = credentials.findCredential(first.user(), mechanism);
+        if (credential == null) {
+            return SaslStep.Failure.UNKNOWN_USER;
+        }
+        String transcript = first.transcript() + "," + message.group("signed");
+        byte[] clientKey = ScramKeys.computeHmac(mechanism, credential.storedKey(), transcript);
+        byte[] proof = Base64.getDecoder().decode(message.group("proof"));
+        for (int i = 0; i < clientKey.length; i++) {
+            clientKey[i] ^= proof[i];
+        }
+        if (!MessageDigest.isEqual(credential.storedKey(), ScramKeys.computeHash(mechanism, clientKey))) {
+            return SaslStep.Failure.createWrongPassword(first.user());
+        }
+        String signature = encodeBase64(ScramKeys.computeHmac(mechanism, credential.serverKey(), transcript));
+        return new SaslStep.Success(("v=" + signature).getBytes(UTF_8), first.user());
+    }
+
+    private static String encodeBase64(byte[] bytes) {
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+}

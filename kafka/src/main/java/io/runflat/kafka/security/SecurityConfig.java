@@ -1,0 +1,66 @@
+package io.runflat.kafka.security;
+
+import io.runflat.metadata.security.AclSet;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param listeners by name; a listener that is absent does not authenticate
+ * @param authorizationEnabled whether access is denied by default even before the cluster has an ACL
+ * @param allowIfNoAcl {@code allow.everyone.if.no.acl.found}
+ */
+public record SecurityConfig(
+        Map<String, Listener> listeners,
+        boolean authorizationEnabled,
+        Set<String> superUsers,
+        boolean allowIfNoAcl,
+        @Nullable BootstrapUser bootstrapUser,
+        Limits limits) {
+    public static final String PLAIN = "PLAIN";
+    public static final SecurityConfig DISABLED =
+            new SecurityConfig(Map.of(), false, Set.of(), false, null, Limits.DEFAULTS);
+
+    /**
+     * @param saslMechanisms empty if the listener does not use SASL
+     * @param principalMapper null if a client's certificate is not its identity
+     */
+    public record Listener(
+            List<String> saslMechanisms, @Nullable PrincipalMapper principalMapper) {
+        static final Listener ANONYMOUS = new Listener(List.of(), null);
+
+        public boolean isAuthenticating() {
+            return !saslMechanisms.isEmpty() || principalMapper != null;
+        }
+    }
+
+    /** Can log in while the metadata has no credential for {@code name}. */
+    public record BootstrapUser(String name, String password) {
+        @Override
+        public String toString() {
+            return name;
+        }
+    }
+
+    /**
+     * @param maxUnauthenticatedRequestBytes {@code sasl.server.max.receive.size}
+     * @param failureDelayMs {@code connection.failed.authentication.delay.ms}
+     */
+    public record Limits(
+            int maxConnectionCount,
+            int maxConnectionCountPerAddress,
+            Map<InetAddress, Integer> connectionCountOverrides,
+            int maxUnauthenticatedRequestBytes,
+            int authenticationTimeoutMs,
+            int failureDelayMs) {
+        public static final Limits DEFAULTS =
+                new Limits(Integer.MAX_VALUE, Integer.MAX_VALUE, Map.of(), 16 * 1024, 10_000, 100);
+    }
+
+    /** ACLs exist only if some broker has authorization enabled, so a broker that lacks the settings enforces them too. */
+    public boolean isAuthorizing(AclSet acls) {
+        return authorizationEnabled || !acls.getAcls().isEmpty();
+    }
+}
