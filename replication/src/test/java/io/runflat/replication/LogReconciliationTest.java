@@ -2,9 +2,13 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
+import io.runflat.common.RecordBatches;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -195,5 +199,25 @@ class LogReconciliationTest {
         broker.fileSystem.wipeDisk();
         broker.start();
         cluster.commitIsr(1, 2);
+    }
+
+    @Test
+    void followerWhoseMemoryIsFullOfUncommittedDataStillSubscribes() {
+        TestBroker follower = cluster.getBroker(3);
+        cluster.commitValues(0);
+        cluster.waitForCatchUp(3);
+        ByteBuf batch = Unpooled.buffer();
+        follower.getLog().read(0, 1, TestBroker.BATCH_SIZE, true, batch::writeBytes);
+        cluster.elect(PartitionInfo.NO_BROKER, List.of(1, 2));
+        for (long size = 0; size < StorageConfig.createTiny().memory().budgetBytes(); size += TestBroker.BATCH_SIZE) {
+            RecordBatches.setPosition(batch, 0, 0, follower.getLog().getEndOffset());
+            follower.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
+        }
+
+        cluster.elect(1, List.of(1, 2));
+        cluster.commitValues(1);
+        cluster.waitForCatchUp(3);
+
+        assertThat(follower.readCommitted()).containsExactly(0L, 1L);
     }
 }

@@ -27,6 +27,9 @@ public interface LogStore {
      */
     boolean hasReserveCapacity(int sizeBytes);
 
+    /** Like {@link #hasCapacity}, but refuses catch-up data before its backlog makes the directory degraded. */
+    boolean hasCatchUpCapacity(int sizeBytes);
+
     /** Returns whether the disk keeps up well enough to take more catch-up data beside the live traffic. */
     boolean hasSpareBandwidth();
 

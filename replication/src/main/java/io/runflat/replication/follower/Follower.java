@@ -12,6 +12,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -216,8 +217,11 @@ public final class Follower {
 
     /** An ISR member without uncommitted data is what the high watermark waits for, so it may use the reserve. */
     private boolean hasCapacity(int batchBytes) {
-        return replica.getStore().hasCapacity(batchBytes)
-                || (inIsr && !hasUncommittedData() && replica.getStore().hasReserveCapacity(batchBytes));
+        LogStore store = replica.getStore();
+        if (!inIsr) {
+            return store.hasCatchUpCapacity(batchBytes);
+        }
+        return store.hasCapacity(batchBytes) || (!hasUncommittedData() && store.hasReserveCapacity(batchBytes));
     }
 
     private boolean hasUncommittedData() {

@@ -108,6 +108,15 @@ public final class ShardLogStore implements LogStore {
     }
 
     @Override
+    public boolean hasCatchUpCapacity(int sizeBytes) {
+        // Without a backlog, the memory is pinned by uncommitted data, which waiting would not release.
+        boolean hasBacklog = submitter.getUnsyncedBytes() > 0 || memory.getFlushableBytes() > 0;
+        return hasCapacity(sizeBytes)
+                && (!hasBacklog
+                        || memory.getBudget().getPinnedBytes() < config.memory().getPinnedLimitBytes() / 2);
+    }
+
+    @Override
     public boolean hasSpareBandwidth() {
         return status.getHealth() == DirectoryHealth.HEALTHY
                 && memory.getBudget().getPinnedBytes() < config.memory().getPinnedLimitBytes() / 5 * 2
