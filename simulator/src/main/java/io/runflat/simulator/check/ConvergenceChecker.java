@@ -34,7 +34,8 @@ public final class ConvergenceChecker {
         ClusterImage image = cluster.getCommittedImage();
         List<String> problems = new ArrayList<>();
         for (SimulatedBroker broker : cluster.getBrokers()) {
-            if (!ReplicaChecker.isRegistered(broker, image)
+            if (broker.isShuttingDown()
+                    || !ReplicaChecker.isRegistered(broker, image)
                     || Objects.requireNonNull(image.brokers().get(broker.getNodeId()))
                             .fenced()) {
                 problems.add(broker + " is not serving: " + image.brokers().get(broker.getNodeId()));

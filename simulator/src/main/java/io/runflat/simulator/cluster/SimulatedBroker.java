@@ -112,6 +112,10 @@ public final class SimulatedBroker extends SimulatedMachine {
         return countIoErrors() > errorCountAtStart;
     }
 
+    public boolean isShuttingDown() {
+        return shuttingDown;
+    }
+
     /** Does what SIGTERM does. */
     public void shutDownGracefully(long downtimeMs) {
         BrokerNode stopping = node;

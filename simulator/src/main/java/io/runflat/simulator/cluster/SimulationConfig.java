@@ -75,10 +75,7 @@ public record SimulationConfig(
         return recoveryWaitMs == UNLIMITED_RECOVERY_WAIT_MS;
     }
 
-    /**
-     * Under {@code memoryPressure}, uncommitted data alone can fill the budget. One catch-up window then exceeds the
-     * budget and degrades the directory each time, so the healthy period, which doubles with each relapse, is short.
-     */
+    /** Under {@code memoryPressure}, uncommitted data alone can fill the budget. */
     private static StorageConfig drawStorageConfig(RandomGenerator random, boolean memoryPressure) {
         StorageConfig tiny = StorageConfig.createTiny();
         StorageConfig.Timing timing = tiny.timing();
@@ -88,7 +85,7 @@ public record SimulationConfig(
                         timing.retentionCheckMs(),
                         Randomness.drawLogUniform(random, 200, 10_000),
                         Randomness.drawLogUniform(random, 500, (int) timing.stallTimeoutMs()),
-                        memoryPressure ? 20 : Randomness.drawLogUniform(random, 300, (int) timing.healthyPeriodMs()),
+                        Randomness.drawLogUniform(random, 300, (int) timing.healthyPeriodMs()),
                         timing.producerExpirationMs()));
     }
 }
