@@ -16,11 +16,12 @@ public final class Chunk {
     private final ByteBuffer view;
     private final long baseOffset;
     /** Parallel arrays. The offsets are kept here because reading them from the batches would miss the CPU cache. */
-private int[] indexedPositions = new int[4];
-private long[] indexedOffsets = new long[4];
+    private int[] indexedPositions = new int[4];
+
+    private long[] indexedOffsets = new long[4];
     private int indexedCount;
     private int lastBatchPosition;
-private long lastBatchOffset;
+    private long lastBatchOffset;
     private int sizeBytes;
     private long endOffset;
     private long maxTimestampMs = Long.MIN_VALUE;
@@ -73,7 +74,7 @@ private long lastBatchOffset;
         if (indexedCount == 0 || sizeBytes - indexedPositions[indexedCount - 1] >= INDEX_INTERVAL_BYTES) {
             if (indexedCount == indexedPositions.length) {
                 indexedPositions = Arrays.copyOf(indexedPositions, 2 * indexedCount);
-indexedOffsets = Arrays.copyOf(indexedOffsets, 2 * indexedCount);
+                indexedOffsets = Arrays.copyOf(indexedOffsets, 2 * indexedCount);
             }
             indexedPositions[indexedCount] = sizeBytes;
             indexedOffsets[indexedCount++] = batchOffset;
