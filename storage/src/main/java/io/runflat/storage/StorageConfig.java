@@ -5,7 +5,7 @@ import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 import java.util.concurrent.TimeUnit;
 
 /** The sizes and intervals of one data directory. Any of them may change between restarts. */
-public record StorageConfig(Memory memory, Wal wal, Segments segments, Timing timing) {
+public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing sharing, Timing timing) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final long GIB = 1024L * MIB;
@@ -78,6 +78,26 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Timing ti
     }
 
     /**
+     * When large batches stay in the WAL file that received them, instead of being written again.
+     *
+     * @param minBatchBytes a smaller batch is always copied, because a cold read of a reference is one disk operation
+     * @param minFraction if large batches fill this share of a WAL file, the next file is a shared one
+     * @param spanFileCount one segment refers to at most this many consecutive shared files
+     * @param maxGarbageBytes above this much unreferenced data in shared files, the oldest segments are copied
+     */
+    public record Sharing(int minBatchBytes, double minFraction, int spanFileCount, long maxGarbageBytes) {
+        public Sharing {
+            requireAtLeast("minBatchBytes", minBatchBytes, 1);
+            requireAtLeast("spanFileCount", spanFileCount, 1);
+            requireAtLeast("maxGarbageBytes", maxGarbageBytes, 0);
+        }
+
+        public boolean isWithinSpan(int firstFileIndex, int fileIndex) {
+            return fileIndex - firstFileIndex < spanFileCount;
+        }
+    }
+
+    /**
      * @param tickMs the interval of the health, free space and memory checks
      * @param idleFlushMs committed data is flushed after this time, however small it is
      * @param stallTimeoutMs the age of unfinished I/O at which the directory is degraded
@@ -107,10 +127,12 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Timing ti
     public static StorageConfig createDefault(long machineMemoryBytes, long volumeBytes) {
         int walFileBytes = 16 * MIB;
         int walFileCount = Math.clamp(volumeBytes / 8 / walFileBytes, 4, 64);
+        int spanFileCount = Math.clamp(volumeBytes / 32 / walFileBytes, walFileCount / 2, Integer.MAX_VALUE);
         return new StorageConfig(
                 new Memory(Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB), 2 * KIB, 128 * KIB),
-                new Wal(walFileBytes, walFileCount, MIB, TimeUnit.MILLISECONDS.toNanos(1)),
+                new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(MIB, 2 * MIB, 32 * KIB, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
+                new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
                 new Timing(100, 1_000, TimeUnit.MINUTES.toMillis(10), 2_500, 10_000, TimeUnit.DAYS.toMillis(1)));
     }
 
@@ -120,16 +142,21 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Timing ti
                 new Memory(128 * KIB, 256, 2 * KIB),
                 new Wal(64 * KIB, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(8 * KIB, 4 * KIB, KIB, 2 * KIB, 64 * KIB),
+                new Sharing(KIB, 0.2, 2, 128 * KIB),
                 new Timing(100, 500, 5_000, 2_500, 3_000, TimeUnit.DAYS.toMillis(1)));
     }
 
     public StorageConfig withMemoryBudget(long budgetBytes) {
         return new StorageConfig(
-                new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes), wal, segments, timing);
+                new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes), wal, segments, sharing, timing);
+    }
+
+    public StorageConfig withSharing(Sharing newSharing) {
+        return new StorageConfig(memory, wal, segments, newSharing, timing);
     }
 
     public StorageConfig withTiming(Timing newTiming) {
-        return new StorageConfig(memory, wal, segments, newTiming);
+        return new StorageConfig(memory, wal, segments, sharing, newTiming);
     }
 
     private static void requireAtLeast(String name, long value, long minimum) {

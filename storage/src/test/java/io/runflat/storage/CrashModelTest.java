@@ -30,6 +30,10 @@ final class CrashModelTest {
                 .containsKeys(
                         "storage.checkpoint",
                         "storage.cold_read",
+                        "storage.copy_file_read",
+                        "storage.segment_copied",
+                        "storage.shared_file_deleted",
+                        "storage.shared_file_read",
                         "storage.incomplete_entry_dropped",
                         "storage.tail_eviction",
                         "storage.torn_tail",
@@ -82,7 +86,13 @@ final class CrashModelTest {
                     crashDuringRecovery();
                 }
                 storage.shardCount = random.nextInt(1, 4);
-                storage.config = StorageConfig.createTiny().withMemoryBudget(random.nextInt(64, 192) * 1024L);
+                storage.config = StorageConfig.createTiny()
+                        .withMemoryBudget(random.nextInt(64, 192) * 1024L)
+                        .withSharing(new StorageConfig.Sharing(
+                                random.nextInt(61, 1_000),
+                                random.nextDouble(0.3),
+                                random.nextInt(1, 5),
+                                random.nextInt(200_000)));
                 storage.openDirectory();
 
                 assertThat(storage.directory.getId()).isEqualTo(id);

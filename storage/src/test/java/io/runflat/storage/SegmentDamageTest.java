@@ -165,18 +165,7 @@ final class SegmentDamageTest {
     private PartitionLog restartWithListener() {
         PartitionLog log = storage.startDirectory().findLog(0);
         log.advanceCommittedOffset(log.getEndOffset());
-        log.setListener(new PartitionLog.Listener() {
-            @Override
-            public void onDurableAdvanced() {}
-
-            @Override
-            public void onReadReady() {}
-
-            @Override
-            public void onCorruptionFound(long startOffset, long endOffset) {
-                reportedRanges.add(new long[] {startOffset, endOffset});
-            }
-        });
+        log.setListener(new CorruptionRecorder(reportedRanges));
         return log;
     }
 }

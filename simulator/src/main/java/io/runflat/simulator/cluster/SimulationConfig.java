@@ -80,6 +80,11 @@ public record SimulationConfig(
         StorageConfig tiny = StorageConfig.createTiny();
         StorageConfig.Timing timing = tiny.timing();
         return tiny.withMemoryBudget(tiny.memory().budgetBytes() << (memoryPressure ? 0 : random.nextInt(3)))
+                .withSharing(new StorageConfig.Sharing(
+                        Randomness.drawLogUniform(random, 64, 2_048),
+                        random.nextDouble(0.1),
+                        random.nextInt(1, 5),
+                        random.nextInt(256 << 10)))
                 .withTiming(new StorageConfig.Timing(
                         timing.tickMs(),
                         timing.retentionCheckMs(),

@@ -1,6 +1,7 @@
 package io.runflat.storage.checkpoint;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
 import io.runflat.storage.wal.WalFile;
 
@@ -11,17 +12,26 @@ import io.runflat.storage.wal.WalFile;
  * @param formationId a copy from the identity file, like {@code walSalt}
  */
 public record CheckpointSummary(
-        WalCursor replayStart, long highestLogId, long metadataVersion, long formationId, long walSalt) {
+        WalCursor replayStart,
+        SharedFileRange sharedFiles,
+        long highestLogId,
+        long metadataVersion,
+        long formationId,
+        long walSalt) {
 
     static CheckpointSummary decodeSummary(ByteBuf input) {
-        WalCursor cursor =
-                new WalCursor(new WalFile(input.readInt(), input.readInt()), input.readInt(), input.readLong());
-        return new CheckpointSummary(cursor, input.readLong(), input.readLong(), input.readLong(), input.readLong());
+        WalCursor cursor = new WalCursor(
+                new WalFile(input.readInt(), input.readInt(), input.readBoolean()), input.readInt(), input.readLong());
+        SharedFileRange sharedFiles = new SharedFileRange(input.readInt(), input.readInt());
+        return new CheckpointSummary(
+                cursor, sharedFiles, input.readLong(), input.readLong(), input.readLong(), input.readLong());
     }
 
     ByteBuf encodeSummary(ByteBuf output) {
         output.writeInt(replayStart.file().index()).writeInt(replayStart.file().sizeBytes());
+        output.writeBoolean(replayStart.file().shared());
         output.writeInt(replayStart.position()).writeLong(replayStart.sequence());
+        output.writeInt(sharedFiles.oldestIndex()).writeInt(sharedFiles.firstLiveIndex());
         return output.writeLong(highestLogId)
                 .writeLong(metadataVersion)
                 .writeLong(formationId)

@@ -9,13 +9,15 @@ import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.ImageCollector;
 import io.runflat.storage.log.LogImage;
 import io.runflat.storage.log.ShardLogStore;
+import io.runflat.storage.segment.SharedFiles;
+import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,7 @@ public final class Checkpointer {
     private final DirectoryContext context;
     private final BackgroundQueue background;
     private final List<ShardLogStore> stores;
-    private final Function<WalCursor, CheckpointSummary> summaryFactory;
+    private final BiFunction<WalCursor, SharedFileRange, CheckpointSummary> summaryFactory;
     private final ByteBuffer staging;
     private @Nullable Attempt attempt;
     private boolean requested;
@@ -37,7 +39,7 @@ public final class Checkpointer {
     public Checkpointer(
             DirectoryServices services,
             List<ShardLogStore> stores,
-            Function<WalCursor, CheckpointSummary> summaryFactory) {
+            BiFunction<WalCursor, SharedFileRange, CheckpointSummary> summaryFactory) {
         this.services = services;
         this.context = services.context();
         this.background = context.background();
@@ -123,7 +125,11 @@ public final class Checkpointer {
             try {
                 if (!aborted) {
                     services.segmentFiles().syncDirectory();
-                    writer.commitCheckpoint(summaryFactory.apply(replayStart));
+                    SharedFiles sharedFiles = services.segmentFiles().getSharedFiles();
+                    SharedFileRange range =
+                            sharedFiles.syncRange(services.walFiles().findFirstSharedIndex(replayStart));
+                    writer.commitCheckpoint(summaryFactory.apply(replayStart, range));
+                    sharedFiles.setRange(range);
                     CodeProbes.recordHit("storage.checkpoint");
                     lastSizeBytes = writer.getSizeBytes();
                     requested = false;

@@ -23,6 +23,7 @@ import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.segment.SegmentFiles;
 import io.runflat.storage.segment.SegmentReader;
 import io.runflat.storage.segment.SegmentWriter;
+import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalFile;
 import io.runflat.storage.wal.WalFilePool;
 import io.runflat.storage.wal.WalRecovery;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -96,8 +98,10 @@ public final class DirectoryRecovery {
     private void prepareDirectories() throws IOException {
         Path walDirectory = context.path().resolve(WalFile.DIRECTORY_NAME);
         fileSystem.createDirectories(walDirectory);
+        fileSystem.createDirectories(context.path().resolve(WalFile.SHARED_DIRECTORY_NAME));
         fileSystem.createDirectories(context.path().resolve(SegmentFiles.DIRECTORY_NAME));
         fileSystem.syncDirectory(walDirectory);
+        segmentFiles.syncDirectory();
         fileSystem.syncDirectory(context.path());
         if (Identity.exists(context)) {
             return;
@@ -119,14 +123,18 @@ public final class DirectoryRecovery {
         Identity identity = storedIdentity != null ? storedIdentity : recreateIdentity(summary);
 
         WalRecovery wal = new WalRecovery(context, identity.walSalt());
+        int firstLiveIndex = summary == null
+                ? identity.sharedEndIndex()
+                : summary.sharedFiles().firstLiveIndex();
+        wal.loadSharedFiles(firstLiveIndex, identity.sharedEndIndex());
         boolean walIntact = summary != null
                 && wal.replayEntries(summary.replayStart(), replayer::replayEntry)
-                && wal.getUnusableFiles().isEmpty()
+                && !wal.hasLostFile()
                 && wal.getFileCount() >= identity.walFileCount();
         highestLogId = Math.max(replayer.getHighestLogId(), summary == null ? 0 : summary.highestLogId());
         metadataVersion = Math.max(wal.getMetadataVersion(), summary == null ? 0 : summary.metadataVersion());
 
-        if (storedIdentity == null || !checkpoint.isIntact() || !walIntact) {
+        if (summary == null || storedIdentity == null || !checkpoint.isIntact() || !walIntact) {
             if (storedIdentity != null || summary != null || wal.getFileCount() > 0) {
                 CodeProbes.recordHit("storage.synced_data_lost");
                 LOGGER.warn(
@@ -141,14 +149,27 @@ public final class DirectoryRecovery {
             identity.writeIdentity(context);
             wal.discardFrames();
             writeCheckpoint(identity, wal);
+        } else {
+            segmentFiles.getSharedFiles().setRange(summary.sharedFiles());
         }
         return assembleDirectory(lock, identity, wal);
     }
 
-    private Identity recreateIdentity(@Nullable CheckpointSummary summary) {
-        return summary != null
-                ? new Identity(DirectoryId.NONE, summary.formationId(), summary.walSalt(), 0)
-                : new Identity(DirectoryId.NONE, DataDirectory.NO_FORMATION_ID, random.nextLong(), 0);
+    private Identity recreateIdentity(@Nullable CheckpointSummary summary) throws IOException {
+        int sharedEndIndex = Math.max(0, listSharedIndexes().getMax() + 1);
+        if (summary == null) {
+            return new Identity(DirectoryId.NONE, DataDirectory.NO_FORMATION_ID, random.nextLong(), 0, sharedEndIndex);
+        }
+        sharedEndIndex = Math.max(sharedEndIndex, summary.sharedFiles().firstLiveIndex());
+        return new Identity(DirectoryId.NONE, summary.formationId(), summary.walSalt(), 0, sharedEndIndex);
+    }
+
+    /** Only for a damaged directory, since a large one has a million shared files. */
+    private IntSummaryStatistics listSharedIndexes() throws IOException {
+        return fileSystem.listDirectory(context.path().resolve(WalFile.SHARED_DIRECTORY_NAME)).stream()
+                .mapToInt(WalFile::parseSharedIndex)
+                .filter(index -> index >= 0)
+                .summaryStatistics();
     }
 
     private void writeCheckpoint(Identity identity, WalRecovery wal) throws IOException {
@@ -156,6 +177,9 @@ public final class DirectoryRecovery {
             segmentFiles.syncFile(path);
         }
         segmentFiles.syncDirectory();
+        int endIndex = identity.sharedEndIndex();
+        SharedFileRange range = new SharedFileRange(Math.min(listSharedIndexes().getMin(), endIndex), endIndex);
+        segmentFiles.getSharedFiles().setRange(range);
         try (CheckpointWriter writer = new CheckpointWriter(
                 context, Blocks.allocateBuffer(context.config().segments().ioBytes()))) {
             for (int shard = 0; shard < shardLoops.size(); shard++) {
@@ -166,13 +190,13 @@ public final class DirectoryRecovery {
                 }
             }
             writer.commitCheckpoint(new CheckpointSummary(
-                    wal.getCursor(), highestLogId, metadataVersion, identity.formationId(), identity.walSalt()));
+                    wal.getCursor(), range, highestLogId, metadataVersion, identity.formationId(), identity.walSalt()));
         }
     }
 
     private DataDirectory assembleDirectory(FileHandle lock, Identity identity, WalRecovery wal) throws IOException {
         List<Path> orphanFiles = new ArrayList<>(wal.getUnusableFiles());
-        orphanFiles.addAll(segmentFiles.findOrphanFiles(replayer.getLogs().stream()
+        orphanFiles.addAll(segmentFiles.recoverSegments(replayer.getLogs().stream()
                 .flatMap(log -> log.getSegments().stream())
                 .toList()));
         WalFilePool walFiles = wal.createFilePool();

@@ -13,24 +13,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of the identity file. Its format version stands for the whole directory.
  *
- * @param walFileCount recovery expects at least this many WAL files
+ * @param walFileCount recovery expects at least this many recycled WAL files
+ * @param sharedEndIndex the index of the next shared file to create
  */
-record Identity(DirectoryId directoryId, long formationId, long walSalt, int walFileCount) {
+record Identity(DirectoryId directoryId, long formationId, long walSalt, int walFileCount, int sharedEndIndex) {
     private static final String FILE_NAME = "identity";
     private static final int MAGIC = 0x52464944; // "RFID"
     private static final int FORMAT_VERSION = 1;
     private static final int MIN_SIZE = 3 * Integer.BYTES;
 
     Identity withDirectoryId(DirectoryId value) {
-        return new Identity(value, formationId, walSalt, walFileCount);
+        return new Identity(value, formationId, walSalt, walFileCount, sharedEndIndex);
     }
 
     Identity withFormationId(long value) {
-        return new Identity(directoryId, value, walSalt, walFileCount);
+        return new Identity(directoryId, value, walSalt, walFileCount, sharedEndIndex);
     }
 
     Identity withWalFileCount(int value) {
-        return new Identity(directoryId, formationId, walSalt, value);
+        return new Identity(directoryId, formationId, walSalt, value, sharedEndIndex);
+    }
+
+    Identity withSharedEndIndex(int value) {
+        return new Identity(directoryId, formationId, walSalt, walFileCount, value);
     }
 
     static boolean exists(DirectoryContext context) throws IOException {
@@ -58,7 +63,8 @@ record Identity(DirectoryId directoryId, long formationId, long walSalt, int wal
             throw new IOException(
                     path + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
         }
-        return new Identity(new DirectoryId(input.getLong()), input.getLong(), input.getLong(), input.getInt());
+        return new Identity(
+                new DirectoryId(input.getLong()), input.getLong(), input.getLong(), input.getInt(), input.getInt());
     }
 
     /** Atomic and durable. */
@@ -68,7 +74,8 @@ record Identity(DirectoryId directoryId, long formationId, long walSalt, int wal
         output.putLong(directoryId.value())
                 .putLong(formationId)
                 .putLong(walSalt)
-                .putInt(walFileCount);
+                .putInt(walFileCount)
+                .putInt(sharedEndIndex);
         output.putInt(Checksums.computeChecksum(0, output, 0, output.position()));
         FileSystem fileSystem = context.fileSystem();
         Path temporaryPath = context.path().resolve(FILE_NAME + ".tmp");

@@ -14,6 +14,9 @@ import io.runflat.storage.io.IoTask;
 import io.runflat.storage.io.MonitoredLoop;
 import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.ShardLogStore;
+import io.runflat.storage.segment.SegmentCopier;
+import io.runflat.storage.wal.SharedFilePreparer;
+import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
 import io.runflat.storage.wal.WalFilePreparer;
 import java.io.IOException;
@@ -35,6 +38,8 @@ final class RecoveredDirectory implements DataDirectory {
     private final List<Path> orphanFiles;
     private final Checkpointer checkpointer;
     private final WalFilePreparer walFilePreparer;
+    private final SharedFilePreparer sharedFilePreparer;
+    private final SegmentCopier segmentCopier;
     private volatile Identity identity;
     private volatile boolean started;
     private @Nullable CompletableFuture<Void> closed;
@@ -58,6 +63,9 @@ final class RecoveredDirectory implements DataDirectory {
         this.checkpointer = new Checkpointer(services, stores, this::createSummary);
         this.walFilePreparer =
                 new WalFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordNewWalFile);
+        this.sharedFilePreparer =
+                new SharedFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordSharedEndIndex);
+        this.segmentCopier = new SegmentCopier(context, services.segmentFiles(), services.segmentWriter());
     }
 
     @Override
@@ -162,26 +170,32 @@ final class RecoveredDirectory implements DataDirectory {
 
     private void runMaintenance() throws IOException {
         checkFreeSpace();
+        segmentCopier.collectGarbage();
         maintainWal();
     }
 
     private void maintainWal() throws IOException {
         walFilePreparer.prepareFileIfNeeded();
         checkpointer.startCheckpointIfNeeded();
+        sharedFilePreparer.prepareFilesIfNeeded();
     }
 
-    /** The reserve lets the data in memory reach segments and lets a checkpoint complete. */
+    /** The reserve lets the data in memory reach segments, and lets a checkpoint and garbage collection complete. */
     private void checkFreeSpace() throws IOException {
         long reserveBytes = context.config().segments().reservedDiskBytes();
         long hysteresisBytes = context.status().isFull() ? reserveBytes / 4 : 0;
-        long requiredBytes =
-                reserveBytes + hysteresisBytes + monitor.getPinnedBytes() + checkpointer.getLastSizeBytes();
+        long requiredBytes = reserveBytes
+                + hysteresisBytes
+                + monitor.getPinnedBytes()
+                + checkpointer.getLastSizeBytes()
+                + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
         context.status().recordSpaceCheck(context.fileSystem().getUsableBytes(context.path()) < requiredBytes);
     }
 
-    private CheckpointSummary createSummary(WalCursor replayStart) {
+    private CheckpointSummary createSummary(WalCursor replayStart, SharedFileRange sharedFiles) {
         return new CheckpointSummary(
                 replayStart,
+                sharedFiles,
                 services.highestLogId().get(),
                 services.walWriter().getRequestedMetadataVersion(),
                 getFormationId(),
@@ -190,6 +204,10 @@ final class RecoveredDirectory implements DataDirectory {
 
     private void recordNewWalFile() throws IOException {
         replaceIdentity(identity.withWalFileCount(services.walFiles().getFileCount() + 1));
+    }
+
+    private void recordSharedEndIndex(int endIndex) throws IOException {
+        replaceIdentity(identity.withSharedEndIndex(endIndex));
     }
 
     private void replaceIdentity(Identity replacement) throws IOException {

@@ -4,10 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.memory.TailChunk;
+import io.runflat.storage.wal.BatchLocation;
 import io.runflat.storage.wal.EntryHeader;
 import io.runflat.storage.wal.WalEntry;
 import io.runflat.storage.wal.WalSubmitter;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,10 @@ final class LogJournal {
     private final WalSubmitter submitter;
     private final ShardMemory memory;
     private final Runnable onDurableAdvanced;
+
+    /** The large batches that may be unflushed, in offset order. */
+    private final Deque<BatchLocation> locations = new ArrayDeque<>(0);
+
     private @Nullable PendingEntry oldestEntry;
     private @Nullable PendingEntry newestEntry;
     private boolean newestIsExtensible;
@@ -50,23 +58,38 @@ final class LogJournal {
             submitter.extendEntry(entry, length);
             return;
         }
-        memory.pinChunk(chunk);
-        int index = chunk.getChunk().getSizeBytes() - length;
-        submitEntry(new PendingEntry(
-                createHeader(EntryHeader.Type.BATCHES), chunk.getChunk().getView(), index, length, chunk));
+        submitBatch(chunk, length, null);
+    }
+
+    /** Like {@link #logBatch}, but the batch has its own entry, so that a segment can refer to it. */
+    void logLargeBatch(TailChunk chunk, int length, long baseOffset) {
+        BatchLocation location = new BatchLocation(baseOffset);
+        locations.add(location);
+        submitBatch(chunk, length, location);
+        sealNewestEntry();
+    }
+
+    List<BatchLocation> listUnflushedLocations() {
+        while (!locations.isEmpty() && locations.getFirst().getBaseOffset() < state.tail.getFlushedOffset()) {
+            locations.removeFirst();
+        }
+        return List.copyOf(locations);
     }
 
     void logMutation(EntryHeader.Type type, ByteBuf payload) {
-        submitEntry(new PendingEntry(createHeader(type), payload.nioBuffer(), 0, payload.readableBytes(), null));
+        submitEntry(new PendingEntry(createHeader(type), payload.nioBuffer(), 0, payload.readableBytes(), null, null));
     }
 
-    /** A checkpoint has captured the current version, so later batches need a new one. */
+    /** Later batches get a new entry and version, as they must after a checkpoint has captured the current one. */
     void sealNewestEntry() {
         newestIsExtensible = false;
     }
 
     /** Lowers the durable position, and the position that each entry in flight will report, to {@code limit}. */
     void limitDurablePosition(LogPosition limit) {
+        while (!locations.isEmpty() && locations.getLast().getBaseOffset() >= limit.offset()) {
+            locations.removeLast();
+        }
         if (limit.compareTo(new LogPosition(durableEpoch, durableOffset)) < 0) {
             durableEpoch = limit.epoch();
             durableOffset = limit.offset();
@@ -77,6 +100,13 @@ final class LogJournal {
                 entry.endOffset = limit.offset();
             }
         }
+    }
+
+    private void submitBatch(TailChunk chunk, int length, @Nullable BatchLocation location) {
+        memory.pinChunk(chunk);
+        int index = chunk.getChunk().getSizeBytes() - length;
+        submitEntry(new PendingEntry(
+                createHeader(EntryHeader.Type.BATCHES), chunk.getChunk().getView(), index, length, chunk, location));
     }
 
     private EntryHeader createHeader(EntryHeader.Type type) {
@@ -102,8 +132,14 @@ final class LogJournal {
         private int endEpoch = state.epochs.getEndEpoch();
         private long endOffset = state.tail.getEndOffset();
 
-        PendingEntry(EntryHeader header, ByteBuffer payload, int index, int length, @Nullable TailChunk chunk) {
-            super(header, payload, index, length);
+        PendingEntry(
+                EntryHeader header,
+                ByteBuffer payload,
+                int index,
+                int length,
+                @Nullable TailChunk chunk,
+                @Nullable BatchLocation location) {
+            super(header, payload, index, length, location);
             this.chunk = chunk;
         }
 

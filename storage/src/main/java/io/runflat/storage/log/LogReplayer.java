@@ -135,7 +135,7 @@ public final class LogReplayer {
             if (segment == null) {
                 segment = segmentFiles.createSegment(log.partitionId, log.tail.getFlushedOffset());
             }
-            log.completeFlush(segmentWriter.appendRuns(segment, runs));
+            log.completeFlush(segmentWriter.appendRuns(segment, runs, List.of()));
         } catch (DiskFullException e) {
             diskFull = true;
         }

@@ -9,6 +9,7 @@ import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.segment.Segment;
+import io.runflat.storage.wal.BatchLocation;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -119,17 +120,23 @@ final class SegmentFlusher {
 
     private void startFlush(WalBackedLog log) {
         LogTail tail = log.state.tail;
-        Segment target = chooseSegment(log);
+        List<BatchLocation> locations = log.listUnflushedLocations();
+        Segment target = chooseSegment(log, locations);
         long maxBytes =
                 Math.min(2L * config.segments().flushRunBytes(), log.getConfig().segmentBytes() - target.batchBytes());
-        List<BatchRun> runs = tail.pinUnflushedRuns(tail.getCommittedOffset(), maxBytes);
-        boolean takesAll = runs.getLast().endOffset() == tail.getCommittedOffset();
+        long limitOffset = tail.getCommittedOffset();
+        if (!locations.isEmpty() && log.getDurableOffset() > tail.getFlushedOffset()) {
+            // Other replicas may have committed a large batch before it has a location here.
+            limitOffset = Math.min(limitOffset, log.getDurableOffset());
+        }
+        List<BatchRun> runs = tail.pinUnflushedRuns(limitOffset, maxBytes);
+        boolean takesAll = runs.getLast().endOffset() == limitOffset;
         int generation = log.getGeneration();
         runningCount++;
         log.flushProgress.running = true;
         log.flushProgress.waitingSinceMs = NOT_WAITING;
         store.services.context().background().submitPacedTask(() -> {
-            Segment written = store.services.segmentWriter().appendRuns(target, runs);
+            Segment written = store.services.segmentWriter().appendRuns(target, runs, locations);
             store.loop.execute(() -> {
                 store.memory.unpinRuns(runs);
                 completeFlush(log, generation, written, takesAll);
@@ -137,13 +144,17 @@ final class SegmentFlusher {
         });
     }
 
-    private Segment chooseSegment(WalBackedLog log) {
+    private Segment chooseSegment(WalBackedLog log, List<BatchLocation> locations) {
         long offset = log.state.tail.getFlushedOffset();
         Chunk chunk = log.state.tail.findChunk(offset);
         int batchBytes = chunk == null ? 0 : RecordBatches.getSize(chunk.getBuffer(), chunk.findPosition(offset));
         Segment segment = log.state.segments.findAppendableSegment(
                 log.getConfig(), batchBytes, store.loop.getClock().getWallClockMs());
-        return segment != null ? segment : store.services.segmentFiles().createSegment(log.getPartitionId(), offset);
+        int newestFileIndex =
+                locations.stream().mapToInt(BatchLocation::getFileIndex).max().orElse(BatchLocation.NO_FILE);
+        return segment != null && segment.canReference(newestFileIndex, config.sharing())
+                ? segment
+                : store.services.segmentFiles().createSegment(log.getPartitionId(), offset);
     }
 
     private void completeFlush(WalBackedLog log, int generation, Segment written, boolean tookAll) {

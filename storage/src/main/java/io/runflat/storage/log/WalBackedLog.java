@@ -16,7 +16,9 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.segment.Segment;
+import io.runflat.storage.wal.BatchLocation;
 import io.runflat.storage.wal.EntryHeader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -126,8 +128,14 @@ final class WalBackedLog implements PartitionLog {
     public void appendBatch(ByteBuf source, int index, int length) {
         int epoch = RecordBatches.getLeaderEpoch(source, index);
         checkState(epoch == getEndEpoch(), "Batch epoch is not the end epoch", epoch, getEndEpoch());
-        if (!closed) {
-            journal.logBatch(state.appendBatch(source, index, length, store.getTickTimeMs()), length);
+        if (closed) {
+            return;
+        }
+        TailChunk chunk = state.appendBatch(source, index, length, store.getTickTimeMs());
+        if (length < store.config.sharing().minBatchBytes()) {
+            journal.logBatch(chunk, length);
+        } else {
+            journal.logLargeBatch(chunk, length, RecordBatches.getBaseOffset(source, index));
         }
     }
 
@@ -260,6 +268,10 @@ final class WalBackedLog implements PartitionLog {
     void closeLog() {
         closed = true;
         startNextGeneration();
+    }
+
+    List<BatchLocation> listUnflushedLocations() {
+        return journal.listUnflushedLocations();
     }
 
     LogImage createImage() {

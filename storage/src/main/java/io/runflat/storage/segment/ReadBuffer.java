@@ -3,11 +3,13 @@ package io.runflat.storage.segment;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.MonitoredLoop;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The aligned buffer of one I/O loop. It grows to the largest batch that the loop has read. */
 final class ReadBuffer {
     private final MonitoredLoop loop;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private @Nullable ReadBuffer referenceBuffer;
 
     ReadBuffer(MonitoredLoop loop) {
         this.loop = loop;
@@ -15,6 +17,14 @@ final class ReadBuffer {
 
     MonitoredLoop getLoop() {
         return loop;
+    }
+
+    /** A second buffer, so that reading a referenced batch preserves the window of its segment. */
+    ReadBuffer getReferenceBuffer() {
+        if (referenceBuffer == null) {
+            referenceBuffer = new ReadBuffer(loop);
+        }
+        return referenceBuffer;
     }
 
     /** Returns a buffer of exactly {@code sizeBytes} for the next read, which invalidates the previous result. */

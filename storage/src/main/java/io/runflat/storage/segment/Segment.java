@@ -2,18 +2,21 @@ package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.StorageConfig;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /**
- * An immutable description of a prefix of a segment file. The file holds a header and then runs of batches; each run is
- * padded to a block boundary, so that no append rewrites a block.
+ * An immutable description of a prefix of a segment file. The file holds a header and then runs of batches and
+ * {@link BatchReference references}; each run is padded to a block boundary, so that no append rewrites a block.
  *
  * @param id never reused, and the salt of the index checksums
  * @param endPosition the file position after the last batch
- * @param batchBytes the size without header and padding
+ * @param batchBytes the size of the batches, including the referenced ones
  * @param createdMs the wall-clock time of the first write
  * @param modifiedMs the wall-clock time of the last write
+ * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
+ * @param sharedBytes the size of the batches in shared files, each rounded up to a block
  */
 public record Segment(
         PartitionId partitionId,
@@ -26,7 +29,9 @@ public record Segment(
         int maxBatchBytes,
         int indexIntervalBytes,
         long createdMs,
-        long modifiedMs) {
+        long modifiedMs,
+        int firstSharedIndex,
+        long sharedBytes) {
     static final int HEADER_SIZE = 16;
 
     /** No batch starts with this byte, because its base offset is not negative. */
@@ -34,6 +39,8 @@ public record Segment(
 
     static final String DATA_SUFFIX = ".log";
     static final String INDEX_SUFFIX = ".index";
+    static final String COPY_SUFFIX = ".copy";
+    static final String REPAIR_SUFFIX = ".repair";
 
     private static final int DATA_MAGIC = 0x52465347; // "RFSG"
     private static final int INDEX_MAGIC = 0x52464958; // "RFIX"
@@ -51,6 +58,8 @@ public record Segment(
                 input.readInt(),
                 input.readInt(),
                 input.readLong(),
+                input.readLong(),
+                input.readInt(),
                 input.readLong());
     }
 
@@ -61,7 +70,18 @@ public record Segment(
                 .writeLong(endPosition)
                 .writeLong(batchBytes);
         output.writeLong(maxTimestampMs).writeInt(maxBatchBytes).writeInt(indexIntervalBytes);
-        output.writeLong(createdMs).writeLong(modifiedMs);
+        output.writeLong(createdMs)
+                .writeLong(modifiedMs)
+                .writeInt(firstSharedIndex)
+                .writeLong(sharedBytes);
+    }
+
+    public boolean canReference(int sharedFileIndex, StorageConfig.Sharing config) {
+        return !hasReferences() || config.isWithinSpan(firstSharedIndex, sharedFileIndex);
+    }
+
+    boolean hasReferences() {
+        return sharedBytes > 0;
     }
 
     /** The time from which retention counts: the highest timestamp, or the last write if no batch has one. */

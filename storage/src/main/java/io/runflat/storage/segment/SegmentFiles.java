@@ -8,13 +8,14 @@ import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -24,8 +25,12 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class SegmentFiles {
     public static final String DIRECTORY_NAME = "segments";
 
+    private static final List<String> SUFFIXES =
+            List.of(Segment.DATA_SUFFIX, Segment.INDEX_SUFFIX, Segment.COPY_SUFFIX, Segment.REPAIR_SUFFIX);
+
     private final DirectoryContext context;
     private final AtomicLong nextSegmentId;
+    private final SharedFiles sharedFiles;
     private final SequencedSet<Path> unsyncedFiles = new LinkedHashSet<>();
     private final Queue<Path> filesToDelete = new ArrayDeque<>();
 
@@ -33,14 +38,27 @@ public final class SegmentFiles {
     public SegmentFiles(DirectoryContext context, long firstSegmentId) {
         this.context = context;
         this.nextSegmentId = new AtomicLong(firstSegmentId);
+        this.sharedFiles = new SharedFiles(context);
+    }
+
+    public SharedFiles getSharedFiles() {
+        return sharedFiles;
     }
 
     static Path getDataPath(DirectoryContext context, Segment segment) {
-        return getDirectory(context).resolve(segment.getBaseName() + Segment.DATA_SUFFIX);
+        return getPath(context, segment, Segment.DATA_SUFFIX);
     }
 
     static Path getIndexPath(DirectoryContext context, Segment segment) {
-        return getDirectory(context).resolve(segment.getBaseName() + Segment.INDEX_SUFFIX);
+        return getPath(context, segment, Segment.INDEX_SUFFIX);
+    }
+
+    static Path getPath(DirectoryContext context, Segment segment, String suffix) {
+        return getDirectory(context).resolve(segment.getBaseName() + suffix);
+    }
+
+    static Path getTemporaryCopyPath(DirectoryContext context) {
+        return getDirectory(context).resolve("copy.tmp");
     }
 
     private static Path getDirectory(DirectoryContext context) {
@@ -53,7 +71,7 @@ public final class SegmentFiles {
         long nowMs = context.clock().getWallClockMs();
         int intervalBytes = context.config().segments().indexIntervalBytes();
         return new Segment(
-                partitionId, id, baseOffset, baseOffset, 0, 0, Long.MIN_VALUE, 0, intervalBytes, nowMs, nowMs);
+                partitionId, id, baseOffset, baseOffset, 0, 0, Long.MIN_VALUE, 0, intervalBytes, nowMs, nowMs, 0, 0);
     }
 
     void recordUnsyncedWrite(Segment segment) {
@@ -80,22 +98,38 @@ public final class SegmentFiles {
         context.fileSystem().syncDirectory(getDirectory(context));
     }
 
-    /** Returns the segment and index files that belong to none of {@code segments}. */
-    public List<Path> findOrphanFiles(Collection<Segment> segments) throws IOException {
-        Set<String> baseNames = new HashSet<>();
-        segments.forEach(segment -> baseNames.add(segment.getBaseName()));
-        return context.fileSystem().listDirectory(getDirectory(context)).stream()
-                .filter(name -> name.endsWith(Segment.DATA_SUFFIX) || name.endsWith(Segment.INDEX_SUFFIX))
-                .filter(name -> !baseNames.contains(name.substring(0, name.lastIndexOf('.'))))
-                .map(getDirectory(context)::resolve)
-                .toList();
+    /** Registers the {@code segments} that need shared files, and returns the files that belong to no segment. */
+    public List<Path> recoverSegments(Collection<Segment> segments) throws IOException {
+        context.fileSystem().deleteIfExists(getTemporaryCopyPath(context));
+        Map<String, Segment> segmentsByName = new HashMap<>();
+        for (Segment segment : segments) {
+            segmentsByName.put(segment.getBaseName(), segment);
+            if (segment.hasReferences()) {
+                sharedFiles.putSegment(segment);
+            }
+        }
+        List<Path> orphanFiles = new ArrayList<>();
+        for (String name : context.fileSystem().listDirectory(getDirectory(context))) {
+            if (SUFFIXES.stream().anyMatch(name::endsWith)) {
+                Segment segment = segmentsByName.get(name.substring(0, name.lastIndexOf('.')));
+                if (segment == null) {
+                    orphanFiles.add(getDirectory(context).resolve(name));
+                } else if (name.endsWith(Segment.COPY_SUFFIX)) {
+                    sharedFiles.removeSegment(segment);
+                }
+            }
+        }
+        return orphanFiles;
     }
 
     /** Thread-safe. */
     public void deleteSegments(List<Segment> segments) {
         context.background().submitTask(0, () -> {
             for (Segment segment : segments) {
-                deleteFiles(List.of(getDataPath(context, segment), getIndexPath(context, segment)));
+                sharedFiles.removeSegment(segment);
+                deleteFiles(SUFFIXES.stream()
+                        .map(suffix -> getPath(context, segment, suffix))
+                        .toList());
             }
         });
     }

@@ -43,7 +43,7 @@ public final class SegmentReader {
                         2 * segment.indexIntervalBytes(),
                         context.config().segments().ioBytes());
         ReadBuffer buffer = findLeastBusyBuffer();
-        long delayNanos = context.scheduler().reserveRead((int) Math.min(readBytes, segment.endPosition()));
+        long delayNanos = context.scheduler().reserveRead((int) Math.min(readBytes, segment.batchBytes()));
         buffer.getLoop().submitTask(delayNanos, () -> {
             ReadResult result = new ReadResult.Unavailable();
             if (!context.status().isStopped()) {
@@ -77,18 +77,31 @@ public final class SegmentReader {
 
     private ReadResult readBatches(SegmentScanner scanner, Segment segment, SegmentQuery.ReadBatches read)
             throws IOException {
-        if (!seekToBatch(scanner, read)) {
+        if (!seekToBatch(scanner, read) || !scanner.loadBatch()) {
             return describeCorruption(scanner);
         }
-        long remainingBytes = segment.endPosition() - scanner.getNextPosition() + scanner.getBatchBytes();
-        int windowBytes = scanner.getWindow().capacity() - scanner.getBatchIndex();
         Chunk chunk = budget.allocateChunk(
-                (int) Math.min(windowBytes, remainingBytes),
+                chooseChunkBytes(scanner, segment, read),
                 RecordBatches.getBaseOffset(scanner.getWindow(), scanner.getBatchIndex()));
-        do {
-            chunk.appendBatch(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes());
-        } while (scanner.nextBatch(false));
-        return new ReadResult.Batches(chunk, scanner.getNextPosition());
+        long endPosition;
+        try {
+            do {
+                chunk.appendBatch(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes());
+                endPosition = scanner.getNextPosition();
+            } while (scanner.nextBatch(false) && chunk.hasSpace(scanner.getBatchBytes()) && scanner.loadBatch());
+        } catch (IOException e) {
+            chunk.releaseBuffer();
+            throw e;
+        }
+        return new ReadResult.Batches(chunk, endPosition);
+    }
+
+    private static int chooseChunkBytes(SegmentScanner scanner, Segment segment, SegmentQuery.ReadBatches read) {
+        if (segment.hasReferences()) {
+            return (int) Math.max(scanner.getBatchBytes(), Math.min(read.sizeBytes(), segment.batchBytes()));
+        }
+        long remainingBytes = segment.endPosition() - scanner.getNextPosition() + scanner.getBatchBytes();
+        return (int) Math.min(scanner.getWindow().capacity() - scanner.getBatchIndex(), remainingBytes);
     }
 
     private static boolean seekToBatch(SegmentScanner scanner, SegmentQuery.ReadBatches read) throws IOException {
@@ -112,7 +125,10 @@ public final class SegmentReader {
             throws IOException {
         scanner.seekToLastEntry(entry -> entry.offset() <= fromOffset || entry.maxTimestampMs() < timestampMs);
         while (scanner.nextBatch(true)) {
-            if (scanner.getNextOffset() > fromOffset && getBatchTimestamp(scanner) >= timestampMs) {
+            if (scanner.getNextOffset() > fromOffset && scanner.getBatchTimestampMs() >= timestampMs) {
+                if (!scanner.loadBatch()) {
+                    break;
+                }
                 return new ReadResult.FoundBatch(
                         ByteBufUtil.getBytes(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes()));
             }
@@ -125,14 +141,10 @@ public final class SegmentReader {
         long maxTimestampMs = Long.MIN_VALUE;
         while (scanner.nextBatch(true)) {
             if (scanner.getNextOffset() > fromOffset) {
-                maxTimestampMs = Math.max(maxTimestampMs, getBatchTimestamp(scanner));
+                maxTimestampMs = Math.max(maxTimestampMs, scanner.getBatchTimestampMs());
             }
         }
         return scanner.isAtEnd() ? new ReadResult.MaxTimestamp(maxTimestampMs) : describeCorruption(scanner);
-    }
-
-    private static long getBatchTimestamp(SegmentScanner scanner) {
-        return RecordBatches.getMaxTimestamp(scanner.getWindow(), scanner.getBatchIndex());
     }
 
     private static ReadResult describeCorruption(SegmentScanner scanner) throws IOException {

@@ -16,7 +16,8 @@ import java.nio.ByteBuffer;
 
 /**
  * One in-place repair with batches from a peer. A corrupt range runs from the end of the last valid batch to the next index
- * entry. Its batches are rewritten without the padding that was between them, so they always fit.
+ * entry. Its batches are rewritten without the padding that was between them, so they always fit. In a segment with
+ * references they would not, so they go to its repair file and the range gets references.
  */
 final class SegmentRepair {
     private final DirectoryContext context;
@@ -55,7 +56,9 @@ final class SegmentRepair {
                     writeFiller(replacement, offset, (int) gap);
                     offset += gap;
                 }
-                offset = takeBatches(batches, offset, end.offset(), replacement);
+                int firstIndex = batches.readerIndex();
+                offset = skipBatches(batches, offset, end.offset());
+                writeBatches(batches.slice(firstIndex, batches.readerIndex() - firstIndex), replacement);
                 long endPosition = scanner.getNextPosition() + replacement.readableBytes();
                 if (!replacement.isReadable() || endPosition > end.position()) {
                     break;
@@ -78,7 +81,8 @@ final class SegmentRepair {
         while (startsWithBatch(batches)) {
             if (getNextBaseOffset(batches) < scanner.getNextOffset()) {
                 batches.skipBytes(RecordBatches.getSize(batches, batches.readerIndex()));
-            } else if (!scanner.nextBatch(true)) {
+            } else if (!scanner.nextBatch(true)
+                    || (scanner.getNextOffset() > getNextBaseOffset(batches) && !scanner.loadBatch())) {
                 return !scanner.isAtEnd();
             }
         }
@@ -91,16 +95,30 @@ final class SegmentRepair {
         RecordBatches.writeEmptyBatch(output, epochs.findEpochOfOffset(baseOffset), baseOffset, offsetCount);
     }
 
-    /** Moves the batches that continue from {@code startOffset} to {@code output}, and returns their end offset. */
-    private long takeBatches(ByteBuf batches, long startOffset, long endOffset, ByteBuf output) {
+    /** Consumes the batches that continue from {@code startOffset}, and returns their end offset. */
+    private long skipBatches(ByteBuf batches, long startOffset, long endOffset) {
         long offset = startOffset;
         while (offset < endOffset
                 && SegmentScanner.isExpectedBatch(
                         batches, batches.readerIndex(), batches.writerIndex(), offset, epochs)) {
             offset = RecordBatches.getEndOffset(batches, batches.readerIndex());
-            output.writeBytes(batches, RecordBatches.getSize(batches, batches.readerIndex()));
+            batches.skipBytes(RecordBatches.getSize(batches, batches.readerIndex()));
         }
         return offset;
+    }
+
+    private void writeBatches(ByteBuf batches, ByteBuf output) throws IOException {
+        if (!segment.hasReferences() || !batches.isReadable()) {
+            output.writeBytes(batches);
+            return;
+        }
+        CodeProbes.recordHit("storage.repair_by_reference");
+        long position = writer.appendToRepairFile(segment, batches);
+        for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSize(batches, index)) {
+            output.writeBytes(
+                    BatchReference.createReference(batches, index, BatchReference.REPAIR_FILE, position + index, 0)
+                            .encodeReference(segment.id()));
+        }
     }
 
     /** Writes {@code replacement} and then padding, and preserves the rest of the first and the last block. */

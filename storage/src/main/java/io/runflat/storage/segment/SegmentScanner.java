@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Iterates over the batches of a segment and verifies every byte. The batch checksum omits three fields: the base offset
  * must continue the previous batch, the leader epoch must match the epoch history, and a wrong length fails the checksum.
- * A missing or short file looks like corruption.
+ * A missing or short file looks like corruption. A referenced batch is read only by {@link #loadBatch}.
  */
 final class SegmentScanner implements Closeable {
     private final DirectoryContext context;
@@ -34,6 +34,12 @@ final class SegmentScanner implements Closeable {
     private long nextOffset;
     private long nextPosition;
     private int batchIndex;
+    private @Nullable BatchReference reference;
+    private long positionBeforeReference;
+    private ByteBuf referencedBatch = Unpooled.EMPTY_BUFFER;
+
+    /** Not null if the reference at the next offset is intact, but its batch is not. */
+    private @Nullable IndexEntry endOfBrokenReference;
 
     SegmentScanner(DirectoryContext context, Segment segment, EpochHistory epochs, ReadBuffer readBuffer, int readBytes)
             throws IOException {
@@ -41,8 +47,14 @@ final class SegmentScanner implements Closeable {
         this.segment = segment;
         this.epochs = epochs;
         this.readBuffer = readBuffer;
-        this.readBytes = readBytes;
+        this.readBytes = segment.hasReferences() ? scaleReadBytes(segment, readBytes) : readBytes;
         this.file = openIfPresent(context, segment);
+    }
+
+    /** A small part of the file describes {@code readBytes} of batches. The constant term shortens seeks. */
+    private static int scaleReadBytes(Segment segment, int readBytes) {
+        long scaledBytes = 2L * readBytes * segment.endPosition() / segment.batchBytes();
+        return (int) Math.min(readBytes, scaledBytes + segment.indexIntervalBytes() / 4);
     }
 
     private static @Nullable FileHandle openIfPresent(DirectoryContext context, Segment segment) throws IOException {
@@ -55,17 +67,27 @@ final class SegmentScanner implements Closeable {
         }
     }
 
-    /** Holds the current batch until the next call that reads. */
+    /** Holds the current batch from {@link #loadBatch} until the next call that reads. */
     ByteBuf getWindow() {
-        return window;
+        return reference != null ? referencedBatch : window;
     }
 
     int getBatchIndex() {
-        return batchIndex;
+        return reference != null ? 0 : batchIndex;
     }
 
     int getBatchBytes() {
-        return RecordBatches.getSize(window, batchIndex);
+        return reference != null ? reference.sizeBytes() : RecordBatches.getSize(window, batchIndex);
+    }
+
+    long getBatchTimestampMs() {
+        return reference != null ? reference.maxTimestampMs() : RecordBatches.getMaxTimestamp(window, batchIndex);
+    }
+
+    /** Null if the current batch is in the segment itself. */
+    @Nullable
+    BatchReference getReference() {
+        return reference;
     }
 
     /** The end offset of the last verified batch. */
@@ -85,6 +107,7 @@ final class SegmentScanner implements Closeable {
     void seekTo(long offset, long position) {
         nextOffset = offset;
         nextPosition = position;
+        endOfBrokenReference = null;
     }
 
     /** Moves to the last index entry that satisfies {@code condition}, and returns it. */
@@ -96,7 +119,7 @@ final class SegmentScanner implements Closeable {
 
     /** Returns where verified reading can resume after the batch at the next offset turned out to be corrupt. */
     IndexEntry findEndOfCorruption() throws IOException {
-        return getIndex().findEntryAbove(nextOffset);
+        return endOfBrokenReference != null ? endOfBrokenReference : getIndex().findEntryAbove(nextOffset);
     }
 
     /** Moves to the next batch. Returns false at the end, at corruption, or where a read is needed but not allowed. */
@@ -111,6 +134,10 @@ final class SegmentScanner implements Closeable {
         if (!loadRange(position, RecordBatches.HEADER_SIZE, allowRead)) {
             return false;
         }
+        reference = null;
+        if (window.getByte(toIndex(position)) == BatchReference.TAG) {
+            return nextReference(position);
+        }
         int size = RecordBatches.getSize(window, toIndex(position));
         if (size < RecordBatches.HEADER_SIZE
                 || size > segment.maxBatchBytes()
@@ -122,6 +149,34 @@ final class SegmentScanner implements Closeable {
         }
         batchIndex = toIndex(position);
         seekTo(RecordBatches.getEndOffset(window, batchIndex), position + size);
+        return true;
+    }
+
+    /** Makes the bytes of the current batch available. If they are corrupt, moves back before it and returns false. */
+    boolean loadBatch() throws IOException {
+        BatchReference current = reference;
+        if (current == null) {
+            return true;
+        }
+        ByteBuf batch = new ReferenceReader(context, segment, epochs, readBuffer).readBatch(current);
+        if (batch == null) {
+            IndexEntry end = new IndexEntry(nextOffset, nextPosition, current.maxTimestampMs());
+            seekTo(current.baseOffset(), positionBeforeReference);
+            endOfBrokenReference = end;
+            return false;
+        }
+        referencedBatch = batch;
+        return true;
+    }
+
+    private boolean nextReference(long position) {
+        BatchReference decoded = BatchReference.decodeReference(window, toIndex(position), segment.id());
+        if (decoded == null || decoded.baseOffset() != nextOffset) {
+            return false;
+        }
+        reference = decoded;
+        positionBeforeReference = nextPosition;
+        seekTo(decoded.endOffset(), position + BatchReference.SIZE);
         return true;
     }
 

@@ -1,8 +1,6 @@
 package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.runflat.common.RecordBatches;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.storage.EpochHistory;
@@ -10,8 +8,10 @@ import io.runflat.storage.file.BlockWriter;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.memory.BatchRun;
+import io.runflat.storage.wal.BatchLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -31,60 +31,27 @@ public final class SegmentWriter {
         this.readBuffer = new ReadBuffer(context.background().getLoop());
     }
 
-    /** Returns the description of {@code segment} with {@code runs} appended. */
-    public Segment appendRuns(Segment segment, List<BatchRun> runs) throws IOException {
-        long firstBatchPosition;
+    /** Returns the description of {@code segment} with {@code runs} appended, by reference where {@code locations} allow. */
+    public Segment appendRuns(Segment segment, List<BatchRun> runs, List<BatchLocation> locations) throws IOException {
+        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), segment, locations);
         try (FileHandle file = openDataFile(segment)) {
             BlockWriter writer = createWriter(file, Blocks.alignUp(segment.endPosition()));
             if (segment.endPosition() == 0) {
                 writer.putBytes(segment.createDataHeader());
             }
-            firstBatchPosition = writer.getPosition();
             for (BatchRun run : runs) {
-                writer.putBytes(run.createView());
+                append.writeRun(run, writer);
             }
             writer.finishWriting(Segment.PADDING);
         }
-        return indexRuns(segment, runs, firstBatchPosition);
-    }
-
-    private Segment indexRuns(Segment segment, List<BatchRun> runs, long firstBatchPosition) throws IOException {
-        long firstSlot = segment.endPosition() / segment.indexIntervalBytes() + 1;
-        long nextSlotPosition = firstSlot * segment.indexIntervalBytes();
-        long position = firstBatchPosition;
-        long maxTimestampMs = segment.maxTimestampMs();
-        int maxBatchBytes = segment.maxBatchBytes();
-        ByteBuf slots = Unpooled.buffer();
-        for (BatchRun run : runs) {
-            ByteBuf buffer = run.getBuffer();
-            for (int index = run.index(); index < run.index() + run.length(); ) {
-                int size = RecordBatches.getSize(buffer, index);
-                position += size;
-                maxBatchBytes = Math.max(maxBatchBytes, size);
-                maxTimestampMs = Math.max(maxTimestampMs, RecordBatches.getMaxTimestamp(buffer, index));
-                for (; nextSlotPosition <= position; nextSlotPosition += segment.indexIntervalBytes()) {
-                    IndexEntry entry =
-                            new IndexEntry(RecordBatches.getEndOffset(buffer, index), position, maxTimestampMs);
-                    slots.writeBytes(entry.encodeEntry(segment.id()));
-                }
-                index += size;
-            }
+        if (append.getSlots().hasRemaining()) {
+            writeIndexSlots(segment, append.getFirstSlot(), append.getSlots());
         }
-        if (slots.isReadable()) {
-            writeIndexSlots(segment, firstSlot, slots.nioBuffer());
+        Segment written = append.describeSegment();
+        if (written.sharedBytes() > segment.sharedBytes()) {
+            files.getSharedFiles().putSegment(written);
         }
-        return new Segment(
-                segment.partitionId(),
-                segment.id(),
-                segment.baseOffset(),
-                runs.getLast().endOffset(),
-                position,
-                segment.batchBytes() + position - firstBatchPosition,
-                maxTimestampMs,
-                maxBatchBytes,
-                segment.indexIntervalBytes(),
-                segment.createdMs(),
-                context.clock().getWallClockMs());
+        return written;
     }
 
     private void writeIndexSlots(Segment segment, long firstSlot, ByteBuffer slots) throws IOException {
@@ -104,6 +71,20 @@ public final class SegmentWriter {
                 .repairRanges(batches.slice(), firstBatchOffset)) {
             files.syncFile(SegmentFiles.getDataPath(context, segment));
             files.syncDirectory();
+        }
+    }
+
+    /** Durably adds {@code batches} to the repair file of {@code segment}, and returns their position. */
+    long appendToRepairFile(Segment segment, ByteBuf batches) throws IOException {
+        Path path = SegmentFiles.getPath(context, segment, Segment.REPAIR_SUFFIX);
+        try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
+            long position = Blocks.alignUp(file.getSize());
+            BlockWriter writer = createWriter(file, position);
+            writer.putBytes(batches.nioBuffer());
+            writer.finishWriting(Segment.PADDING);
+            file.sync();
+            files.syncDirectory();
+            return position;
         }
     }
 

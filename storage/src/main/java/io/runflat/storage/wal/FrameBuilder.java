@@ -3,6 +3,7 @@ package io.runflat.storage.wal;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,13 @@ final class FrameBuilder {
 
     private record HandOff(WalSubmitter submitter, List<WalEntry> entries) {}
 
+    private record LargeBatch(BatchLocation location, int frameIndex) {}
+
     private final Queue<HandOff> handOffs = new ConcurrentLinkedQueue<>();
     private final Map<WalSubmitter, Integer> completedCounts = new LinkedHashMap<>();
+    private final List<LargeBatch> largeBatches = new ArrayList<>();
     private final ByteBuffer frame;
+    private int largeBatchBytes;
     private int nextEntryIndex;
     private int copiedPayloadBytes = HEADER_NOT_WRITTEN;
     private int continuationBytes;
@@ -50,6 +55,8 @@ final class FrameBuilder {
     void fillFrame(int maxBytes) {
         frame.clear().limit(Math.min(maxBytes, frame.capacity())).position(FrameHeader.SIZE);
         continuationBytes = 0;
+        largeBatches.clear();
+        largeBatchBytes = 0;
         containsMutation = false;
         full = false;
         for (HandOff handOff = handOffs.peek(); handOff != null && !full; handOff = handOffs.peek()) {
@@ -80,18 +87,43 @@ final class FrameBuilder {
         return frame.slice(0, header.getFrameBytes());
     }
 
+    /** The size of the large batches that the last frame contains in one piece. */
+    int getLargeBatchBytes() {
+        return largeBatchBytes;
+    }
+
+    /** Requires that the last frame is durable at {@code cursor}, in a shared file. */
+    void publishLocations(WalCursor cursor) {
+        for (LargeBatch batch : largeBatches) {
+            batch.location().publishLocation(cursor.file().index(), cursor.position() + batch.frameIndex());
+        }
+    }
+
     /** Tells each shard how many of its entries ended in the last frame. */
     void reportDurableEntries() {
         completedCounts.forEach(WalSubmitter::reportDurableEntries);
         completedCounts.clear();
     }
 
+    /** A large batch is split only at the end of a file, or if no frame can hold it. */
+    private boolean needsNextFrame(WalEntry entry) {
+        int entryBytes = EntryHeader.SIZE + entry.payloadBytes;
+        return entry.location != null
+                && entryBytes > frame.remaining()
+                && frame.limit() == frame.capacity()
+                && entryBytes <= frame.capacity() - FrameHeader.SIZE;
+    }
+
     /** Returns whether the entry ends in this frame. */
     private boolean copyEntry(WalEntry entry) {
         if (copiedPayloadBytes != HEADER_NOT_WRITTEN) {
             continuationBytes = Math.min(entry.payloadBytes - copiedPayloadBytes, frame.remaining());
-        } else if (frame.remaining() >= EntryHeader.SIZE) {
+        } else if (frame.remaining() >= EntryHeader.SIZE && !needsNextFrame(entry)) {
             entry.header.encodeHeader(frame, entry.payloadBytes);
+            if (entry.location != null && entry.payloadBytes <= frame.remaining()) {
+                largeBatches.add(new LargeBatch(entry.location, frame.position()));
+                largeBatchBytes += entry.payloadBytes;
+            }
             copiedPayloadBytes = 0;
         } else {
             return false;

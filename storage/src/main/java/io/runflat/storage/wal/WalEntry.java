@@ -1,19 +1,30 @@
 package io.runflat.storage.wal;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** An entry on its way to the WAL. Its payload is a range of a buffer, which is copied only into the frame. */
 public abstract class WalEntry {
     final EntryHeader header;
     final ByteBuffer payload;
     final int payloadIndex;
+
+    /** Not null if the payload is one large batch. */
+    final @Nullable BatchLocation location;
+
     int payloadBytes;
     long submittedNanos;
 
     /** Whether the shard has not yet handed the entry to the writer. */
     boolean open = true;
 
-    protected WalEntry(EntryHeader header, ByteBuffer payload, int payloadIndex, int payloadBytes) {
+    protected WalEntry(
+            EntryHeader header,
+            ByteBuffer payload,
+            int payloadIndex,
+            int payloadBytes,
+            @Nullable BatchLocation location) {
+        this.location = location;
         this.header = header;
         this.payload = payload;
         this.payloadIndex = payloadIndex;

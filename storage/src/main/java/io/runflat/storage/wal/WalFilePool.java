@@ -3,25 +3,36 @@ package io.runflat.storage.wal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tracks which WAL files recovery would need (live) and which may be overwritten (free). Thread-safe. */
+/**
+ * Tracks which WAL files recovery would need (live), which recycled files may be overwritten (free), and which shared
+ * files are not yet used (spare). Thread-safe.
+ */
 public final class WalFilePool {
     private static final int MIN_SPARE_FILE_COUNT = 8;
 
     private final int maxFileCount;
     private final Deque<WalFile> liveFiles;
     private final Deque<WalFile> freeFiles;
+    private final Deque<WalFile> spareSharedFiles;
     private Runnable onFileTaken = () -> {};
     private @Nullable Runnable waitingWriter;
     private int nextIndex;
+    private int sharedEndIndex;
+    private boolean writerPrefersShared;
 
-    /** {@code liveFiles} is in write order. */
-    WalFilePool(int maxFileCount, List<WalFile> liveFiles, List<WalFile> freeFiles, int nextIndex) {
+    /** {@code liveFiles} and the shared files in {@code unusedFiles} are in write order. */
+    WalFilePool(
+            int maxFileCount, List<WalFile> liveFiles, List<WalFile> unusedFiles, int nextIndex, int sharedEndIndex) {
         this.maxFileCount = maxFileCount;
         this.liveFiles = new ArrayDeque<>(liveFiles);
-        this.freeFiles = new ArrayDeque<>(freeFiles);
+        this.freeFiles = new ArrayDeque<>();
+        this.spareSharedFiles = new ArrayDeque<>();
         this.nextIndex = nextIndex;
+        this.sharedEndIndex = sharedEndIndex;
+        unusedFiles.forEach(file -> (file.shared() ? spareSharedFiles : freeFiles).add(file));
     }
 
     /** {@code listener} must only submit a task. */
@@ -29,8 +40,19 @@ public final class WalFilePool {
         onFileTaken = listener;
     }
 
+    /** Counts the recycled files. */
     public synchronized int getFileCount() {
-        return liveFiles.size() + freeFiles.size();
+        return countLiveRecycledFiles() + freeFiles.size();
+    }
+
+    /** Returns the lowest index of a shared file that has, or can get, a frame at or after {@code cursor}. */
+    public synchronized int findFirstSharedIndex(WalCursor cursor) {
+        int passedCount = Math.max(0, List.copyOf(liveFiles).indexOf(cursor.file()));
+        return Stream.concat(liveFiles.stream().skip(passedCount), spareSharedFiles.stream())
+                .filter(WalFile::shared)
+                .mapToInt(WalFile::index)
+                .findFirst()
+                .orElse(sharedEndIndex);
     }
 
     /** The live share of the maximum file count. */
@@ -40,21 +62,28 @@ public final class WalFilePool {
 
     /** Starts early enough that the rest of the WAL takes the appends that arrive meanwhile. */
     public synchronized boolean needsCheckpoint(boolean diskFull) {
-        return liveFiles.size() > 1 && (getLiveFraction() > 0.4 || (diskFull && freeFiles.isEmpty()));
+        boolean gainsSpace = freeFiles.isEmpty() || countLiveRecycledFiles() < liveFiles.size();
+        return liveFiles.size() > 1 && (getLiveFraction() > 0.4 || (diskFull && gainsSpace));
     }
 
     /** Frees the files that precede the durable checkpoint's {@code cursor}. */
     public synchronized void releaseFilesBefore(WalCursor cursor) {
         if (liveFiles.contains(cursor.file())) {
             while (!liveFiles.getFirst().equals(cursor.file())) {
-                addFreeFile(liveFiles.removeFirst());
+                WalFile file = liveFiles.removeFirst();
+                if (!file.shared()) {
+                    freeFiles.add(file);
+                }
             }
+            resumeWriter();
         }
     }
 
     /** Returns null and runs {@code onAvailable} later if no file is free. {@code onAvailable} must only submit a task. */
-    synchronized @Nullable WalFile takeFile(Runnable onAvailable) {
-        WalFile file = freeFiles.pollFirst();
+    synchronized @Nullable WalFile takeFile(boolean prefersShared, Runnable onAvailable) {
+        writerPrefersShared = prefersShared;
+        Deque<WalFile> source = prefersShared && !spareSharedFiles.isEmpty() ? spareSharedFiles : freeFiles;
+        WalFile file = liveFiles.size() < maxFileCount ? source.pollFirst() : null;
         if (file == null) {
             waitingWriter = onAvailable;
         } else {
@@ -70,12 +99,12 @@ public final class WalFilePool {
 
     /** The spare files grow with the live ones, so an idle directory stays small and a busy one gets ahead. */
     synchronized boolean needsNewFile() {
-        int spareCount = Math.min(MIN_SPARE_FILE_COUNT, maxFileCount / 2) + liveFiles.size();
+        int spareCount = Math.min(MIN_SPARE_FILE_COUNT, maxFileCount / 2) + countLiveRecycledFiles();
         return getFileCount() < maxFileCount && freeFiles.size() < spareCount;
     }
 
     synchronized boolean isRunningOut() {
-        return freeFiles.size() < Math.min(MIN_SPARE_FILE_COUNT / 2, liveFiles.size() + 1);
+        return freeFiles.size() < Math.min(MIN_SPARE_FILE_COUNT / 2, countLiveRecycledFiles() + 1);
     }
 
     synchronized int allocateIndex() {
@@ -84,6 +113,29 @@ public final class WalFilePool {
 
     synchronized void addFreeFile(WalFile file) {
         freeFiles.add(file);
+        resumeWriter();
+    }
+
+    synchronized int getSharedEndIndex() {
+        return sharedEndIndex;
+    }
+
+    synchronized int getNeededSharedCount() {
+        int groupCount = Math.min(MIN_SPARE_FILE_COUNT, maxFileCount / 4);
+        return writerPrefersShared && spareSharedFiles.size() < groupCount ? groupCount : 0;
+    }
+
+    synchronized void addSharedFiles(List<WalFile> files) {
+        spareSharedFiles.addAll(files);
+        sharedEndIndex = files.getLast().index() + 1;
+        resumeWriter();
+    }
+
+    private int countLiveRecycledFiles() {
+        return (int) liveFiles.stream().filter(file -> !file.shared()).count();
+    }
+
+    private void resumeWriter() {
         if (waitingWriter != null) {
             waitingWriter.run();
             waitingWriter = null;

@@ -63,7 +63,7 @@ public final class WalFilePreparer {
                 context.background().submitTask(delayNanos, () -> continueFile(position + length));
                 return;
             }
-            WalFile file = new WalFile(pool.allocateIndex(), fileBytes);
+            WalFile file = new WalFile(pool.allocateIndex(), fileBytes, false);
             context.fileSystem().renameFile(temporaryPath, context.path().resolve(file.getRelativePath()));
             unpublishedFile = file;
         } catch (DiskFullException e) {

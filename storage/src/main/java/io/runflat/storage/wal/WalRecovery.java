@@ -9,6 +9,7 @@ import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,6 +32,8 @@ public final class WalRecovery {
     private WalCursor cursor = WalCursor.beforeAnyFile(1);
     private long metadataVersion;
     private int nextFileIndex;
+    private int sharedEndIndex;
+    private boolean sharedFileLost;
 
     /** Reads the first block of each file. A file of the wrong size counts as missing. */
     public WalRecovery(DirectoryContext context, long salt) throws IOException {
@@ -43,9 +46,8 @@ public final class WalRecovery {
             }
             nextFileIndex = Math.max(nextFileIndex, file.index() + 1);
             try (FileHandle handle = openFile(file)) {
-                if (handle.getSize() == file.sizeBytes() && handle.read(content.clear(), 0) == BLOCK_SIZE) {
-                    FrameHeader header = FrameHeader.decodeHeader(content, 0, salt);
-                    firstSequences.put(file, header == null ? DAMAGED_FIRST_BLOCK : header.sequence());
+                if (handle.getSize() == file.sizeBytes()) {
+                    firstSequences.put(file, readSequence(handle, 0));
                 } else {
                     unusableFiles.add(context.path().resolve(file.getRelativePath()));
                 }
@@ -53,8 +55,33 @@ public final class WalRecovery {
         }
     }
 
+    /** Adds the shared files that are live or spare. Older ones are never listed or opened. */
+    public void loadSharedFiles(int firstIndex, int endIndex) throws IOException {
+        sharedEndIndex = endIndex;
+        for (int index = firstIndex; index < endIndex; index++) {
+            try (FileHandle handle = openFile(new WalFile(index, 0, true))) {
+                long trailerPosition = Blocks.alignDown(handle.getSize()) - BLOCK_SIZE;
+                if (trailerPosition > 0
+                        && readSequence(handle, trailerPosition) == FrameHeader.UNUSED_FILE.sequence()) {
+                    firstSequences.put(
+                            new WalFile(index, Math.toIntExact(trailerPosition), true), readSequence(handle, 0));
+                } else {
+                    sharedFileLost = true;
+                }
+            } catch (NoSuchFileException e) {
+                sharedFileLost = true;
+            }
+        }
+    }
+
+    /** Counts the recycled files. */
     public int getFileCount() {
-        return firstSequences.size();
+        return (int)
+                firstSequences.keySet().stream().filter(file -> !file.shared()).count();
+    }
+
+    public boolean hasLostFile() {
+        return sharedFileLost || !unusableFiles.isEmpty();
     }
 
     public List<Path> getUnusableFiles() {
@@ -93,7 +120,10 @@ public final class WalRecovery {
         return !hasProofOfLoss();
     }
 
-    /** Frees all files and continues above every sequence that they can contain. A checkpoint must follow. */
+    /**
+     * Frees the recycled files, retires the shared ones, and continues above every sequence that they can contain. A
+     * checkpoint must follow.
+     */
     public void discardFrames() {
         long sequence = cursor.sequence();
         long blockCount = 0;
@@ -103,12 +133,14 @@ public final class WalRecovery {
         }
         cursor = WalCursor.beforeAnyFile(sequence + blockCount);
         liveFiles.clear();
+        firstSequences.keySet().removeIf(WalFile::shared);
     }
 
     public WalFilePool createFilePool() {
-        List<WalFile> freeFiles = new ArrayList<>(firstSequences.keySet());
-        freeFiles.removeAll(liveFiles);
-        return new WalFilePool(context.config().wal().maxFileCount(), liveFiles, freeFiles, nextFileIndex);
+        List<WalFile> unusedFiles = new ArrayList<>(firstSequences.keySet());
+        unusedFiles.removeAll(liveFiles);
+        return new WalFilePool(
+                context.config().wal().maxFileCount(), liveFiles, unusedFiles, nextFileIndex, sharedEndIndex);
     }
 
     /** Several files start with the expected sequence if all but one of those frames were torn. */
@@ -163,6 +195,12 @@ public final class WalRecovery {
             }
         }
         return false;
+    }
+
+    private long readSequence(FileHandle handle, long position) throws IOException {
+        boolean complete = handle.read(content.clear().limit(BLOCK_SIZE), position) == BLOCK_SIZE;
+        FrameHeader header = complete ? FrameHeader.decodeHeader(content, 0, salt) : null;
+        return header == null ? DAMAGED_FIRST_BLOCK : header.sequence();
     }
 
     private void readFile(WalFile file) throws IOException {

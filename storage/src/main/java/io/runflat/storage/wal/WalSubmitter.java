@@ -57,7 +57,7 @@ public final class WalSubmitter {
 
     /** Causes a commit, and runs {@code callback} once all entries submitted so far are durable. */
     public void submitBarrier(Runnable callback) {
-        submitEntry(new WalEntry(BARRIER_HEADER, ByteBuffer.allocate(0), 0, 0) {
+        submitEntry(new WalEntry(BARRIER_HEADER, ByteBuffer.allocate(0), 0, 0, null) {
             @Override
             protected void onDurable() {
                 callback.run();

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * WAL loop; the public methods are thread-safe.
  */
 public final class WalWriter {
+    /** A commit into a sparse file also commits the file system's journal, which multiplies its disk operations. */
+    private static final int SHARED_INTERVAL_FACTOR = 4;
+
     private final DirectoryContext context;
     private final EventLoop loop;
     private final WalFilePool files;
@@ -31,6 +34,7 @@ public final class WalWriter {
     private final AtomicBoolean active = new AtomicBoolean(true);
 
     private @Nullable FileHandle openFile;
+    private long largeBatchBytesInFile;
     private volatile WalCursor cursor;
     private volatile long durableMetadataVersion;
     private volatile boolean lastFrameHasMutation;
@@ -136,18 +140,27 @@ public final class WalWriter {
     private @Nullable FileHandle openFileWithSpace() throws IOException {
         if (cursor.isAtEndOfFile()) {
             closeFile();
-            WalFile next = files.takeFile(this::startWriting);
+            WalFile next = files.takeFile(prefersSharedFile(), this::startWriting);
             if (next == null) {
                 CodeProbes.recordHit("storage.wal_without_free_file");
                 return null;
             }
             cursor = new WalCursor(next, 0, cursor.sequence());
+            largeBatchBytesInFile = 0;
         }
         if (openFile == null) {
             openFile = context.fileSystem()
                     .openFile(context.path().resolve(cursor.file().getRelativePath()), OpenMode.DIRECT_SYNC_WRITE);
         }
         return openFile;
+    }
+
+    /** A full disk has space only in the pre-written files. */
+    private boolean prefersSharedFile() {
+        return largeBatchBytesInFile
+                        > context.config().sharing().minFraction()
+                                * cursor.file().sizeBytes()
+                && !context.status().isFull();
     }
 
     private void writeFrame(FileHandle file, ByteBuffer frame, long metadataVersion) {
@@ -158,7 +171,7 @@ public final class WalWriter {
         try {
             file.write(frame.clear(), cursor.position());
         } catch (DiskFullException e) {
-            // A copy-on-write file system needs space even to overwrite. The retry writes the whole frame again.
+            // A sparse file or a copy-on-write file system needs space. The retry writes the whole frame again.
             context.status().recordDiskFull();
             loop.scheduleMs(context.config().timing().tickMs(), () -> writeFrame(file, frame, metadataVersion));
             return;
@@ -167,11 +180,19 @@ public final class WalWriter {
             return;
         }
         long latencyNanos = context.clock().getMonotonicNanos() - startNanos;
+        long intervalNanos = context.scheduler().recordCommit(frame.capacity(), latencyNanos);
+        if (cursor.file().shared()) {
+            builder.publishLocations(cursor);
+            intervalNanos = Math.max(
+                    intervalNanos,
+                    SHARED_INTERVAL_FACTOR * context.config().wal().minCommitIntervalNanos());
+        }
+        largeBatchBytesInFile += builder.getLargeBatchBytes();
         cursor = cursor.skipFrame(frame.capacity());
         durableMetadataVersion = metadataVersion;
         lastFrameHasMutation = builder.containsMutation();
         builder.reportDurableEntries();
-        long delayNanos = context.scheduler().recordCommit(frame.capacity(), latencyNanos) - latencyNanos;
+        long delayNanos = intervalNanos - latencyNanos;
         if (delayNanos > 0 && !builder.isFull()) {
             loop.scheduleNanos(delayNanos, commitTask);
         } else {

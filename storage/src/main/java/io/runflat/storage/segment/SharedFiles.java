@@ -1,0 +1,113 @@
+package io.runflat.storage.segment;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.wal.SharedFileRange;
+import io.runflat.storage.wal.WalFile;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes shared files in index order, once neither replay nor a segment needs them. It keeps no state per file: a segment
+ * holds all files from the first one that it refers to. Owned by the background loop.
+ */
+public final class SharedFiles {
+    private static final Comparator<Segment> BY_FIRST_FILE =
+            Comparator.comparingInt(Segment::firstSharedIndex).thenComparingLong(Segment::id);
+
+    private final DirectoryContext context;
+
+    /** The latest description of each segment that needs shared files. */
+    private final NavigableMap<Segment, Segment> dependentSegments = new TreeMap<>(BY_FIRST_FILE);
+
+    private long referencedBytes;
+    private int oldestIndex;
+    private int firstLiveIndex;
+    private boolean deleting;
+
+    SharedFiles(DirectoryContext context) {
+        this.context = context;
+    }
+
+    /** {@code range} is in the durable checkpoint. */
+    public void setRange(SharedFileRange range) {
+        oldestIndex = range.oldestIndex();
+        firstLiveIndex = range.firstLiveIndex();
+    }
+
+    /** Makes all deletions durable, and returns the range for a checkpoint. */
+    public SharedFileRange syncRange(int nextFirstLiveIndex) throws IOException {
+        context.fileSystem().syncDirectory(context.path().resolve(WalFile.SHARED_DIRECTORY_NAME));
+        return new SharedFileRange(oldestIndex, nextFirstLiveIndex);
+    }
+
+    /** The most that copies can add to the disk usage before they let a shared file be deleted. */
+    public long getCopyReserveBytes() {
+        return Math.min(referencedBytes, getSpanBytes());
+    }
+
+    /** A file that replay no longer needs may be deleted at any time, so it gets no new reference. */
+    boolean canReference(int fileIndex) {
+        return fileIndex >= firstLiveIndex;
+    }
+
+    boolean containsSegment(Segment segment) {
+        return dependentSegments.containsKey(segment);
+    }
+
+    void putSegment(Segment segment) {
+        removeSegment(segment);
+        dependentSegments.put(segment, segment);
+        referencedBytes += segment.sharedBytes();
+    }
+
+    void removeSegment(Segment segment) {
+        Segment removed = dependentSegments.remove(segment);
+        referencedBytes -= removed == null ? 0 : removed.sharedBytes();
+    }
+
+    /** Returns the segment that holds the oldest file, if there is too much garbage and it can get no more references. */
+    @Nullable
+    Segment findSegmentToCopy() {
+        long retainedBytes =
+                (long) (firstLiveIndex - oldestIndex) * context.config().wal().fileBytes();
+        long limitBytes = context.status().isFull()
+                ? Math.min(getSpanBytes(), context.config().sharing().maxGarbageBytes())
+                : context.config().sharing().maxGarbageBytes();
+        if (dependentSegments.isEmpty() || hasUnusedFile() || retainedBytes - referencedBytes <= limitBytes) {
+            return null;
+        }
+        Segment oldest = dependentSegments.firstEntry().getValue();
+        return oldest.canReference(firstLiveIndex, context.config().sharing()) ? null : oldest;
+    }
+
+    public void deleteUnusedFiles() {
+        if (!deleting && hasUnusedFile()) {
+            deleting = true;
+            context.background().submitTask(0, this::deleteOldestFile);
+        }
+    }
+
+    /** One file per task, so that other background work interleaves. */
+    private void deleteOldestFile() throws IOException {
+        deleting = false;
+        CodeProbes.recordHit("storage.shared_file_deleted");
+        context.fileSystem().deleteIfExists(context.path().resolve(WalFile.getSharedPath(oldestIndex)));
+        oldestIndex++;
+        deleteUnusedFiles();
+    }
+
+    private boolean hasUnusedFile() {
+        return oldestIndex < firstLiveIndex
+                && (dependentSegments.isEmpty()
+                        || oldestIndex < dependentSegments.firstKey().firstSharedIndex());
+    }
+
+    private long getSpanBytes() {
+        return (long) context.config().sharing().spanFileCount()
+                * context.config().wal().fileBytes();
+    }
+}
