@@ -8,6 +8,7 @@ import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
 import io.runflat.kafka.admin.DescribeConfigsApi;
+import io.runflat.kafka.admin.DescribeQuorumApi;
 import io.runflat.kafka.admin.LogDirsApi;
 import io.runflat.kafka.admin.QuotaApis;
 import io.runflat.kafka.admin.ReplicaAdminApis;
@@ -107,6 +108,7 @@ public final class KafkaServer implements AutoCloseable {
                 new AclApis(config.security(), shards, controller),
                 new ScramCredentialApis(shards, controller),
                 new QuotaApis(shards, controller),
+                new DescribeQuorumApi(controller),
                 new LogDirsApi(shards, directories));
         apis.forEach(family -> family.registerHandlers(registry));
         additionalApis.forEach(family -> family.registerHandlers(registry));

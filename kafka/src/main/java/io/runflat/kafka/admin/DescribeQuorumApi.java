@@ -1,0 +1,71 @@
+package io.runflat.kafka.admin;
+
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.kafka.api.AccessRule;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.metadata.security.AclOperation;
+import java.util.List;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.PartitionData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.TopicData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Names the active controller and the voters' IDs. There is one quorum, so the request's partition is not examined. */
+public final class DescribeQuorumApi implements ApiFamily {
+    private static final long UNKNOWN_OFFSET = -1;
+
+    private final ControllerChannel controller;
+
+    public DescribeQuorumApi(ControllerChannel controller) {
+        this.controller = controller;
+    }
+
+    @Override
+    public void registerHandlers(ApiRegistry registry) {
+        registry.register(
+                ApiKeys.DESCRIBE_QUORUM,
+                0,
+                2,
+                DescribeQuorumRequestData.class,
+                AccessRule.requireClusterOperation(AclOperation.DESCRIBE),
+                (_, context) -> describeQuorum(context));
+    }
+
+    private void describeQuorum(RequestContext context) {
+        controller.send(
+                new DescribeQuorumRequest(),
+                RequestTimeouts.DEFAULT_MS,
+                context.getLoop(),
+                quorum -> context.sendResponse(createResponse(quorum)));
+    }
+
+    private static DescribeQuorumResponseData createResponse(DescribeQuorumRequest.Response quorum) {
+        if (quorum.error() != ControllerError.NONE) {
+            return new DescribeQuorumResponseData().setErrorCode(Errors.REQUEST_TIMED_OUT.code());
+        }
+        long endOffset = quorum.committedIndex() + 1;
+        PartitionData partition = new PartitionData()
+                .setLeaderId(quorum.leaderId())
+                .setLeaderEpoch((int) quorum.term())
+                .setHighWatermark(endOffset)
+                .setCurrentVoters(quorum.voters().keySet().stream()
+                        .sorted()
+                        .map(voterId -> new ReplicaState()
+                                .setReplicaId(voterId)
+                                .setLogEndOffset(voterId == quorum.leaderId() ? endOffset : UNKNOWN_OFFSET))
+                        .toList());
+        return new DescribeQuorumResponseData()
+                .setTopics(List.of(new TopicData()
+                        .setTopicName(Topic.CLUSTER_METADATA_TOPIC_NAME)
+                        .setPartitions(List.of(partition))));
+    }
+}
