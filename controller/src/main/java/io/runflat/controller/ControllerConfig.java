@@ -27,7 +27,7 @@ public record ControllerConfig(
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
     public static final long DEFAULT_RECOVERY_WAIT_MS = 10_000;
     public static final int DEFAULT_PLACEMENT_WIDTH = 6;
-    public static final long DEFAULT_LEADER_REBALANCE_INTERVAL_MS = 1_000;
+    public static final long DEFAULT_LEADER_REBALANCE_INTERVAL_MS = 250;
     public static final long DEFAULT_WITNESS_INTERVAL_MS = 3_000;
 
     /** Uses the default intervals. */

@@ -12,18 +12,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Hands leadership back to the preferred replicas, on request or in paced batches. */
+/**
+ * Hands leadership back to the preferred replicas, on request or in paced batches. A broker's batches start with one
+ * partition and grow, because a restarted JVM interprets its produce and fetch code until that has run for a while.
+ */
 final class PreferredElections {
-    private static final int MAX_HANDOVERS_PER_BROKER = 100;
+    private static final int MAX_BATCH_SIZE = 50;
+
+    /** A batch grows by one for this many earlier handovers to the same broker. */
+    private static final int HANDOVERS_PER_INCREMENT = 4;
 
     /** A broker that returns only briefly gets no leadership. */
-    private static final int REQUIRED_LIVE_INTERVALS = 2;
+    private static final int REQUIRED_LIVE_INTERVALS = 8;
 
     private final ControllerConfig config;
     private final MetadataState state;
     private final BrokerControl brokers;
     private final PartitionControl partitions;
     private long batchAgeMs;
+
+    /** By broker, since the last batch that had nothing for it. */
+    private final Map<Integer, Integer> earlierHandoverCounts = new HashMap<>();
 
     PreferredElections(
             ControllerConfig config, MetadataState state, BrokerControl brokers, PartitionControl partitions) {
@@ -51,10 +60,17 @@ final class PreferredElections {
                     && partition.targetReplicas().isEmpty()
                     && isHealthyIsrMember(partition, preferred)
                     && brokers.getSession(preferred).getLiveMs() >= requiredLiveMs
-                    && handoverCounts.merge(preferred, 1, Integer::sum) <= MAX_HANDOVERS_PER_BROKER) {
+                    && handoverCounts.getOrDefault(preferred, 0) < getBatchSize(preferred)) {
+                handoverCounts.merge(preferred, 1, Integer::sum);
                 startHandover(partitionId, partition, preferred);
             }
         });
+        earlierHandoverCounts.keySet().retainAll(handoverCounts.keySet());
+        handoverCounts.forEach((brokerId, count) -> earlierHandoverCounts.merge(brokerId, count, Integer::sum));
+    }
+
+    private int getBatchSize(int brokerId) {
+        return Math.min(MAX_BATCH_SIZE, 1 + earlierHandoverCounts.getOrDefault(brokerId, 0) / HANDOVERS_PER_INCREMENT);
     }
 
     ElectLeadersRequest.Result electPreferredLeader(ElectLeadersRequest.Target target, boolean dryRun) {
