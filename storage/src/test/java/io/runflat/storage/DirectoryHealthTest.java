@@ -63,6 +63,24 @@ final class DirectoryHealthTest {
     }
 
     @Test
+    void throttledDiskStaysDegradedUntilItCarriesItsFormerRate() {
+        for (int count = 0; count < 500; count++) {
+            storage.appendCommittedBatches(log, 1, 1_000);
+            storage.scheduler.runForMs(10);
+        }
+        storage.walLoop.setStalled(true);
+        storage.appendBatch(log, 100);
+        waitForHealth(DEGRADED, 2_700);
+        storage.walLoop.setStalled(false);
+        storage.scheduler.runForMs(1_000);
+        storage.backgroundLoop.setLatencyNanos(100_000_000, 100_000_000);
+        assertHealthStays(DEGRADED, 30_000);
+
+        storage.backgroundLoop.setLatencyNanos(0, 0);
+        waitForHealth(HEALTHY, 3_500);
+    }
+
+    @Test
     void stalledReadDegrades() {
         storage.appendCommittedBatches(log, 400, 500);
         storage.readLoop.setStalled(true);

@@ -35,6 +35,7 @@ final class HealthMonitor {
     private final List<ShardLogStore> stores;
     private final MemoryBudget budget;
     private final List<MonitoredLoop> readLoops;
+    private final BandwidthProbe bandwidthProbe;
     private final AtomicBoolean maintenancePending = new AtomicBoolean();
     private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
     private long lastTickMs;
@@ -53,6 +54,7 @@ final class HealthMonitor {
         this.stores = stores;
         this.budget = budget;
         this.readLoops = services.segmentReader().getLoops();
+        this.bandwidthProbe = new BandwidthProbe(context);
         this.recoveredBacklogBytes = getBacklogBytes();
         this.lastTickMs = context.clock().getMonotonicMs();
         this.observedSinceMs = lastTickMs;
@@ -91,8 +93,10 @@ final class HealthMonitor {
             // Time in which the process was paused or the disk was full says nothing about the disk's speed.
             observedSinceMs = nowMs;
         }
-        lastTickMs = nowMs;
         long stallMs = Math.min(getStallMs(), nowMs - observedSinceMs);
+        bandwidthProbe.recordTick(
+                nowMs - lastTickMs, !degraded && stallMs < config.timing().tickMs());
+        lastTickMs = nowMs;
         long backlogBytes = getBacklogBytes();
         // Replay leaves a backlog too, which is excused until it has been written.
         recoveredBacklogBytes = Math.min(
@@ -106,14 +110,15 @@ final class HealthMonitor {
             }
             lastSlowMs = nowMs;
         } else if (degraded
-                && nowMs - lastSlowMs >= backoffFactor * config.timing().healthyPeriodMs()) {
+                && nowMs - lastSlowMs >= backoffFactor * config.timing().healthyPeriodMs()
+                && bandwidthProbe.confirmBandwidth()) {
             degraded = false;
             context.status().setDegraded(false);
             LOGGER.info("Data directory {} is healthy again", context.path());
         }
     }
 
-    /** A throttled disk passes the probes once its load has moved away, so each relapse doubles the healthy period. */
+    /** A disk that stalls intermittently passes the probes, so each relapse doubles the healthy period. */
     private void enterDegradedState(long nowMs, long stallMs, long backlogBytes) {
         boolean relapse = backoffFactor > 0
                 && nowMs - lastSlowMs < (backoffFactor + 6) * config.timing().healthyPeriodMs();

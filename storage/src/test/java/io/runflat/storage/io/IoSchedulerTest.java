@@ -38,7 +38,18 @@ final class IoSchedulerTest {
 
         double spareBytes = 120 * (10.0 * capBytesPerPeriod - 100e6);
         assertThat(pausedMs).as("paused ms out of 120,000").isLessThan(1_200);
-        assertThat(readBytes / spareBytes).as("share of the spare bandwidth").isGreaterThan(0.6);
+        assertThat(readBytes / spareBytes).as("share of the spare bandwidth").isGreaterThan(0.7);
+    }
+
+    @Test
+    void oneStallDoesNotLimitReads() {
+        for (int index = 0; index < 1_000; index++) {
+            simulation.runForMs(1);
+            scheduler.reserveRead(MIB);
+        }
+        scheduler.recordCommit(MIB, 2_000 * MILLISECOND);
+        scheduler.reserveRead(MIB);
+        assertThat(scheduler.reserveRead(MIB)).isZero();
     }
 
     @Test
@@ -58,6 +69,7 @@ final class IoSchedulerTest {
             simulation.runForMs(1);
             scheduler.recordCommit(4_096, 0);
         }
+        assertThat(scheduler.recordCommit(4_096, 80 * MILLISECOND)).isEqualTo(MILLISECOND);
         assertThat(scheduler.recordCommit(4_096, 80 * MILLISECOND)).isGreaterThan(MILLISECOND);
 
         simulation.runForMs(60_000);
