@@ -96,7 +96,8 @@ final class IsrProposals {
         }
         for (Admission admission : proposal.admissions()) {
             if (!EpochChecks.isCurrentIncarnation(state, admission.brokerId(), admission.brokerEpoch())
-                    || !state.getBroker(admission.brokerId()).isAdmissible(admission.directoryId())) {
+                    || !partition.canAdmit(
+                            state.getBroker(admission.brokerId()), admission.directoryId(), state::findBroker)) {
                 CodeProbes.recordHit("controller.ineligible_admission");
                 return INELIGIBLE_REPLICA;
             }

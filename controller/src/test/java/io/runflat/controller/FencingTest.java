@@ -146,6 +146,19 @@ class FencingTest {
     }
 
     @Test
+    void admitsDegradedReplicaOnlyIfWritesWouldBeRefusedWithoutIt() {
+        cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
+        cluster.waitUntil(() -> getPartition().isr().size() == 2, 100);
+        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+
+        cluster.getBroker(2).directory.health = DirectoryHealth.FULL;
+        cluster.scheduler.runForMs(100);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        assertThat(getPartition().isr()).containsExactly(1, 3);
+    }
+
+    @Test
     void cancelsHandoverWhenNoHealthyTargetRemains() {
         cluster.changeIsr(partitionId, 1, 2);
         cluster.getBroker(1).directory.health = DirectoryHealth.DEGRADED;

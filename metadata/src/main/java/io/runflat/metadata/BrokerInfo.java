@@ -28,9 +28,15 @@ public record BrokerInfo(
     /** {@code witnessSequence} is a WAL sequence number that the directory has reported durable. */
     public record Directory(DirectoryId id, DirectoryHealth health, long witnessSequence) {}
 
-    /** Returns whether a replica in {@code directoryId} may join an ISR. */
+    /** Returns whether a replica in {@code directoryId} may join any ISR. */
     public boolean isAdmissible(DirectoryId directoryId) {
         return !fenced && !shuttingDown && getDirectoryHealth(directoryId) == DirectoryHealth.HEALTHY;
+    }
+
+    /** Returns whether a replica in {@code directoryId} can store new records, however slowly. */
+    public boolean isWritable(DirectoryId directoryId) {
+        DirectoryHealth health = getDirectoryHealth(directoryId);
+        return !fenced && (health == DirectoryHealth.HEALTHY || health == DirectoryHealth.DEGRADED);
     }
 
     /** A directory that the broker did not register counts as failed. */

@@ -2,6 +2,8 @@ package io.runflat.metadata;
 
 import io.runflat.common.DirectoryId;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's decisions about one partition.
@@ -70,6 +72,22 @@ public record PartitionInfo(
         return targetReplicas.isEmpty()
                 ? List.of()
                 : replicas.stream().filter(id -> !targetReplicas.contains(id)).toList();
+    }
+
+    /** Returns whether writes are refused until another replica joins the ISR. */
+    public boolean lacksWritableReplicas(IntFunction<@Nullable BrokerInfo> findBroker) {
+        int writableCount = 0;
+        for (int brokerId : isr) {
+            BrokerInfo broker = findBroker.apply(brokerId);
+            writableCount += broker != null && broker.isWritable(getDirectoryId(brokerId)) ? 1 : 0;
+        }
+        return writableCount < minInsyncReplicas;
+    }
+
+    /** A degraded directory may join the ISR only if the alternative is to refuse writes. */
+    public boolean canAdmit(BrokerInfo broker, DirectoryId directoryId, IntFunction<@Nullable BrokerInfo> findBroker) {
+        return broker.isAdmissible(directoryId)
+                || (broker.isWritable(directoryId) && !broker.shuttingDown() && lacksWritableReplicas(findBroker));
     }
 
     public DirectoryId getDirectoryId(int brokerId) {

@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
@@ -58,6 +59,24 @@ class IsrProposalTest {
         follower.setDiskStalled(false);
         assertThat(cluster.waitForProposal().admissions())
                 .containsExactly(new Admission(3, 2, follower.directory.getId()));
+    }
+
+    @Test
+    void admitsDegradedFollowerOnlyIfWritesWouldBeRefusedWithoutIt() {
+        follower.reportedHealth = DirectoryHealth.DEGRADED;
+        follower.setDiskStalled(true);
+        cluster.commitValues(7);
+        cluster.commitIsr(1, 2);
+        cluster.waitUntil(() -> follower.directory.getHealth() == DirectoryHealth.DEGRADED);
+        cluster.commitValues(8, 9);
+        follower.setDiskStalled(false);
+        cluster.scheduler.runForMs(500);
+        assertThat(cluster.proposals).isEmpty();
+
+        cluster.getBroker(2).fenced = true;
+        cluster.publish();
+        assertThat(cluster.waitForProposal().isr()).contains(3);
+        assertThat(follower.directory.getHealth()).isEqualTo(DirectoryHealth.DEGRADED);
     }
 
     @Test

@@ -39,6 +39,7 @@ final class TestBroker {
     DataDirectory directory;
     long epoch;
     boolean fenced;
+    DirectoryHealth reportedHealth = DirectoryHealth.HEALTHY;
 
     private final SimulationScheduler scheduler;
     private final SimulatedNetwork network;
@@ -108,7 +109,7 @@ final class TestBroker {
 
     BrokerInfo createInfo() {
         List<BrokerInfo.Directory> directories =
-                List.of(new BrokerInfo.Directory(directory.getId(), DirectoryHealth.HEALTHY, 0));
+                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, 0));
         return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false);
     }
 

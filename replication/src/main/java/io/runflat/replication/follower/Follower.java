@@ -228,9 +228,15 @@ public final class Follower {
         return log.getCommittedOffset() < log.getEndOffset();
     }
 
-    /** Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers. */
+    /** Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless
+     * the partition cannot take writes without it. */
     private boolean shouldFollow() {
-        return inIsr || replica.getDirectory().getHealth() == DirectoryHealth.HEALTHY;
+        if (inIsr) {
+            return true;
+        }
+        DirectoryHealth health = replica.getDirectory().getHealth();
+        return health == DirectoryHealth.HEALTHY
+                || (health == DirectoryHealth.DEGRADED && replica.getInfo().lacksWritableReplicas(shard::findBroker));
     }
 
     private SessionKind getPreferredSession() {

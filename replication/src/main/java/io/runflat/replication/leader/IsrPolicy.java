@@ -1,7 +1,6 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
@@ -110,7 +109,7 @@ final class IsrPolicy {
         BrokerInfo broker = shard.findBroker(follower.brokerId);
         return broker != null
                 && broker.epoch() == subscription.brokerEpoch()
-                && broker.isAdmissible(subscription.directoryId())
+                && replica.getInfo().canAdmit(broker, subscription.directoryId(), shard::findBroker)
                 && (follower.lag.isReadmissionDue(shard.getTimeMs()) || hasMemberToRemove() || !hasEnoughReplicas());
     }
 
@@ -131,11 +130,9 @@ final class IsrPolicy {
 
     private boolean isAvailable(ReplicaProgress member, PartitionInfo info) {
         BrokerInfo broker = shard.findBroker(member.brokerId);
-        if (broker == null || broker.fenced() || member.lag.getStatus() == LagDetector.Status.UNAVAILABLE) {
-            return false;
-        }
-        DirectoryHealth health = broker.getDirectoryHealth(info.getDirectoryId(member.brokerId));
-        return health != DirectoryHealth.FAILED && health != DirectoryHealth.FULL;
+        return broker != null
+                && broker.isWritable(info.getDirectoryId(member.brokerId))
+                && member.lag.getStatus() != LagDetector.Status.UNAVAILABLE;
     }
 
     private boolean isSelf(ReplicaProgress member) {

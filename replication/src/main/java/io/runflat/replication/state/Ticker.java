@@ -4,6 +4,8 @@ import io.runflat.common.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A shard's one timer for timeouts. It visits only the tasks that have work, so idle partitions cost nothing.
@@ -13,6 +15,8 @@ import java.util.function.BooleanSupplier;
  */
 public final class Ticker {
     public static final int INTERVAL_MS = 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final EventLoop loop;
     private List<Task> activeTasks = new ArrayList<>();
@@ -53,6 +57,9 @@ public final class Ticker {
 
     private void runTick() {
         long nowMs = loop.getClock().getMonotonicMs();
+        if (nowMs - lastTickMs > 2 * INTERVAL_MS) {
+            LOG.debug("The event loop was {} ms late", nowMs - lastTickMs - INTERVAL_MS);
+        }
         timeMs += Math.min(nowMs - lastTickMs, 2 * INTERVAL_MS);
         lastTickMs = nowMs;
 
