@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
@@ -148,5 +149,19 @@ class CommitRuleTest {
 
         cluster.getBroker(3).setDiskStalled(false);
         assertThat(cluster.waitForProposal().action()).isEqualTo(Action.CONFIRM_MIN_INSYNC_REPLICAS);
+    }
+
+    @Test
+    void commitsTheMarkerWithAFullFollowerSoThatReadsContinue() {
+        cluster.commitValues(7);
+        cluster.waitForCatchUp(2);
+        TestBroker follower = cluster.getBroker(2);
+        follower.fileSystem.setFull(true);
+        cluster.waitUntil(() -> follower.directory.getHealth() == DirectoryHealth.FULL);
+
+        cluster.elect(3, List.of(2, 3));
+
+        cluster.waitUntil(() -> cluster.getBroker(3).getPartition().isMarkerCommitted());
+        assertThat(cluster.getBroker(3).readCommitted()).containsExactly(7L);
     }
 }

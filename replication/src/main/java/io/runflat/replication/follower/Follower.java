@@ -210,9 +210,13 @@ public final class Follower {
         return stream == null && !stopped;
     }
 
-    /** Uncommitted data may be what fills the memory, and only the leader's high watermark can release it. */
+    /**
+     * Uncommitted data may be what fills the memory, and only the leader's high watermark can release it. An ISR member
+     * subscribes even on a full disk until it has refused a batch, since the epoch marker needs no capacity.
+     */
     private boolean canMakeProgress() {
-        return shouldFollow() && (hasCapacity(refusedBatchBytes) || hasUncommittedData());
+        return shouldFollow()
+                && (hasCapacity(refusedBatchBytes) || hasUncommittedData() || (inIsr && refusedBatchBytes == 0));
     }
 
     /** An ISR member without uncommitted data is what the high watermark waits for, so it may use the reserve. */
