@@ -78,6 +78,9 @@ All of them stopped progress; none lost or changed a record.
    degraded threshold, and each relapse doubled the healthy period. First guess: an artifact of a 1 MiB window on a 128 KiB
    budget. But windows are per session and nothing bounded their sum, so replicas outside the ISR now stop at half of the
    pinned limit. The effect on catch-up throughput at production sizes is not measured.
+5. **The same deadlock with the ISR below k** (seed 14462, the only failure of seeds 1,001 to 51,000). Nothing commits
+   until a follower is admitted, and it must first receive the leader's whole uncommitted suffix. Such a follower may now
+   use the reserve too, and catch-up credit is no longer withheld for memory that no disk write would release.
 
 ## Checks that were wrong
 

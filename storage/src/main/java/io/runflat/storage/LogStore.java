@@ -22,7 +22,7 @@ public interface LogStore {
     boolean hasCapacity(int sizeBytes);
 
     /**
-     * Like {@link #hasCapacity}, for the one batch with which a follower lets a commit proceed. Uncommitted data can fill
+     * Like {@link #hasCapacity}, for a batch with which a follower lets a commit proceed. Uncommitted data can fill
      * the memory of brokers that wait for each other, so this may exceed the limit while nothing waits for the WAL.
      */
     boolean hasReserveCapacity(int sizeBytes);

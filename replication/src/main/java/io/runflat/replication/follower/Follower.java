@@ -219,13 +219,17 @@ public final class Follower {
                 && (hasCapacity(refusedBatchBytes) || hasUncommittedData() || (inIsr && refusedBatchBytes == 0));
     }
 
-    /** An ISR member without uncommitted data is what the high watermark waits for, so it may use the reserve. */
     private boolean hasCapacity(int batchBytes) {
         LogStore store = replica.getStore();
-        if (!inIsr) {
-            return store.hasCatchUpCapacity(batchBytes);
-        }
-        return store.hasCapacity(batchBytes) || (!hasUncommittedData() && store.hasReserveCapacity(batchBytes));
+        boolean withinLimit = inIsr ? store.hasCapacity(batchBytes) : store.hasCatchUpCapacity(batchBytes);
+        return withinLimit || (isBlockingCommit() && store.hasReserveCapacity(batchBytes));
+    }
+
+    /** Returns whether the high watermark cannot advance before this follower receives more. */
+    private boolean isBlockingCommit() {
+        return inIsr
+                ? !hasUncommittedData()
+                : replica.getInfo().isr().size() < replica.getInfo().minInsyncReplicas();
     }
 
     private boolean hasUncommittedData() {

@@ -109,17 +109,13 @@ public final class ShardLogStore implements LogStore {
 
     @Override
     public boolean hasCatchUpCapacity(int sizeBytes) {
-        // Without a backlog, the memory is pinned by uncommitted data, which waiting would not release.
-        boolean hasBacklog = submitter.getUnsyncedBytes() > 0 || memory.getFlushableBytes() > 0;
-        return hasCapacity(sizeBytes)
-                && (!hasBacklog
-                        || memory.getBudget().getPinnedBytes() < config.memory().getPinnedLimitBytes() / 2);
+        return hasCapacity(sizeBytes) && isBacklogBelow(config.memory().getPinnedLimitBytes() / 2);
     }
 
     @Override
     public boolean hasSpareBandwidth() {
         return status.getHealth() == DirectoryHealth.HEALTHY
-                && memory.getBudget().getPinnedBytes() < config.memory().getPinnedLimitBytes() / 5 * 2
+                && isBacklogBelow(config.memory().getPinnedLimitBytes() / 5 * 2)
                 && services.walFiles().getLiveFraction() < 0.8
                 && submitter.getStallNanos(loop.getClock().getMonotonicNanos()) < SLOW_WAL_NANOS;
     }
@@ -183,6 +179,12 @@ public final class ShardLogStore implements LogStore {
             pendingDeletions.add(segments);
             submitter.submitBarrier(() -> services.segmentFiles().deleteSegments(pendingDeletions.remove()));
         }
+    }
+
+    /** Counts all pinned memory, unless none of this shard's waits for the disk: then waiting would release nothing. */
+    private boolean isBacklogBelow(long limitBytes) {
+        return memory.getBudget().getPinnedBytes() < limitBytes
+                || (submitter.getUnsyncedBytes() == 0 && memory.getFlushableBytes() == 0);
     }
 
     private void runTick() {
