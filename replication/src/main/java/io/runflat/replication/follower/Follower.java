@@ -28,15 +28,12 @@ public final class Follower {
     private final ShardContext shard;
     private final PartitionLog log;
     private final LeaderSessions sessions;
+    private final IntakePolicy intake;
     private final int leaderEpoch;
     private final Ticker.Task subscribeTask;
 
     private @Nullable InboundStream stream;
-    private boolean inIsr;
     private long subscribeTimeMs;
-    /** The size of the batch for which the log store last had no capacity. */
-    private int refusedBatchBytes;
-
     private boolean stopped;
 
     public Follower(ReplicaState replica, LeaderSessions sessions) {
@@ -46,7 +43,7 @@ public final class Follower {
         this.sessions = sessions;
         this.leaderEpoch = replica.getInfo().leaderEpoch();
         this.subscribeTask = shard.getTicker().createTask(this::onTick);
-        this.inIsr = replica.getInfo().isr().contains(shard.getBrokerId());
+        this.intake = new IntakePolicy(replica);
         subscribe(getPreferredSession());
     }
 
@@ -57,7 +54,7 @@ public final class Follower {
 
     /** The leader admits a follower only on a report from the current partition epoch. */
     public void onPartitionEpochChanged() {
-        inIsr = replica.getInfo().isr().contains(shard.getBrokerId());
+        intake.updateMembership();
         reportProgress();
     }
 
@@ -82,7 +79,7 @@ public final class Follower {
         }
         // Also before the batches, since it decides whether the first of them may use the reserve.
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
-        boolean appendedAll = length == 0 || (shouldFollow() && appendBatches(batches, index, index + length));
+        boolean appendedAll = length == 0 || (intake.shouldFollow() && appendBatches(batches, index, index + length));
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
         if (!appendedAll) {
             CodeProbes.recordHit("replication.follower_suspended");
@@ -103,8 +100,7 @@ public final class Follower {
                         "Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
             }
             int size = RecordBatches.getSize(batches, index);
-            if (!hasCapacity(size)) {
-                refusedBatchBytes = size;
+            if (!intake.admitBatch(size)) {
                 return false;
             }
             log.appendBatch(batches, index, size);
@@ -183,8 +179,8 @@ public final class Follower {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
-        if (leader != null && canMakeProgress()) {
-            refusedBatchBytes = 0;
+        if (leader != null && intake.canMakeProgress()) {
+            intake.clearRefusal();
             stream = sessions.subscribe(leader, kind, this, replica);
         } else {
             subscribeLater();
@@ -210,44 +206,7 @@ public final class Follower {
         return stream == null && !stopped;
     }
 
-    /**
-     * Uncommitted data may be what fills the memory, and only the leader's high watermark can release it. An ISR member
-     * subscribes even on a full disk until it has refused a batch, since the epoch marker needs no capacity.
-     */
-    private boolean canMakeProgress() {
-        return shouldFollow()
-                && (hasCapacity(refusedBatchBytes) || hasUncommittedData() || (inIsr && refusedBatchBytes == 0));
-    }
-
-    private boolean hasCapacity(int batchBytes) {
-        LogStore store = replica.getStore();
-        boolean withinLimit = inIsr ? store.hasCapacity(batchBytes) : store.hasCatchUpCapacity(batchBytes);
-        return withinLimit || (isBlockingCommit() && store.hasReserveCapacity(batchBytes));
-    }
-
-    /** Returns whether the high watermark cannot advance before this follower receives more. */
-    private boolean isBlockingCommit() {
-        return inIsr
-                ? !hasUncommittedData()
-                : replica.getInfo().isr().size() < replica.getInfo().minInsyncReplicas();
-    }
-
-    private boolean hasUncommittedData() {
-        return log.getCommittedOffset() < log.getEndOffset();
-    }
-
-    /** Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless
-     * the partition cannot take writes without it. */
-    private boolean shouldFollow() {
-        if (inIsr) {
-            return true;
-        }
-        DirectoryHealth health = replica.getDirectory().getHealth();
-        return health == DirectoryHealth.HEALTHY
-                || (health == DirectoryHealth.DEGRADED && replica.getInfo().lacksWritableReplicas(shard::findBroker));
-    }
-
     private SessionKind getPreferredSession() {
-        return inIsr ? SessionKind.LIVE : SessionKind.CATCH_UP;
+        return intake.isInIsr() ? SessionKind.LIVE : SessionKind.CATCH_UP;
     }
 }

@@ -1,0 +1,78 @@
+package io.runflat.replication.follower;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.LogStore;
+
+/** Decides whether a follower takes data, from its directory's health and memory and from what the ISR needs. */
+final class IntakePolicy {
+    private final ReplicaState replica;
+    private boolean inIsr;
+    /** The size of the batch for which the log store last had no capacity, or 0. */
+    private int refusedBatchBytes;
+
+    IntakePolicy(ReplicaState replica) {
+        this.replica = replica;
+        updateMembership();
+    }
+
+    void updateMembership() {
+        inIsr = replica.getInfo().isr().contains(replica.getShard().getBrokerId());
+    }
+
+    boolean isInIsr() {
+        return inIsr;
+    }
+
+    /**
+     * Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless the
+     * partition cannot take writes without it.
+     */
+    boolean shouldFollow() {
+        if (inIsr) {
+            return true;
+        }
+        DirectoryHealth health = replica.getDirectory().getHealth();
+        return health == DirectoryHealth.HEALTHY
+                || (health == DirectoryHealth.DEGRADED && replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker));
+    }
+
+    /** Returns whether the batch may be appended, and remembers a refusal. */
+    boolean admitBatch(int batchBytes) {
+        if (hasCapacity(batchBytes)) {
+            return true;
+        }
+        refusedBatchBytes = batchBytes;
+        return false;
+    }
+
+    void clearRefusal() {
+        refusedBatchBytes = 0;
+    }
+
+    /**
+     * Returns whether a subscription is useful. Uncommitted data may be what fills the memory, and only the leader's high
+     * watermark can release it. An ISR member subscribes even on a full disk until it has refused a batch, since the epoch
+     * marker needs no capacity.
+     */
+    boolean canMakeProgress() {
+        return shouldFollow() && (hasCapacity(refusedBatchBytes) || hasUncommittedData() || (inIsr && refusedBatchBytes == 0));
+    }
+
+    private boolean hasCapacity(int batchBytes) {
+        LogStore store = replica.getStore();
+        boolean withinLimit = inIsr ? store.hasCapacity(batchBytes) : store.hasCatchUpCapacity(batchBytes);
+        return withinLimit || (isBlockingCommit() && store.hasReserveCapacity(batchBytes));
+    }
+
+    /** Returns whether the high watermark cannot advance before this follower receives more. */
+    private boolean isBlockingCommit() {
+        PartitionInfo info = replica.getInfo();
+        return inIsr ? !hasUncommittedData() : info.isr().size() < info.minInsyncReplicas();
+    }
+
+    private boolean hasUncommittedData() {
+        return replica.getLog().getCommittedOffset() < replica.getLog().getEndOffset();
+    }
+}
