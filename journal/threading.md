@@ -28,3 +28,8 @@ The last was chosen, by reasoning. Its weakness is that one partition cannot use
 - The tick's time advances by at most two intervals per tick. A leader that was paused therefore does not see its followers
   as lagging when it resumes.
 - Blocking file operations are short tasks on I/O loops. The simulator runs the same tasks on a simulated disk.
+
+## Shard count
+
+One shard per core was a wrong guess. On two cores, one shard used 28% less CPU per message at the same latency
+([measurements](cpu-per-message.md)), so the default is three shards per four cores.
