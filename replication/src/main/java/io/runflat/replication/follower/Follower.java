@@ -2,7 +2,6 @@ package io.runflat.replication.follower;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
-import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
@@ -12,7 +11,6 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.LogSnapshot;
-import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

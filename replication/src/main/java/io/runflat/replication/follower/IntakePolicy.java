@@ -35,7 +35,8 @@ final class IntakePolicy {
         }
         DirectoryHealth health = replica.getDirectory().getHealth();
         return health == DirectoryHealth.HEALTHY
-                || (health == DirectoryHealth.DEGRADED && replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker));
+                || (health == DirectoryHealth.DEGRADED
+                        && replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker));
     }
 
     /** Returns whether the batch may be appended, and remembers a refusal. */
@@ -57,7 +58,8 @@ final class IntakePolicy {
      * marker needs no capacity.
      */
     boolean canMakeProgress() {
-        return shouldFollow() && (hasCapacity(refusedBatchBytes) || hasUncommittedData() || (inIsr && refusedBatchBytes == 0));
+        return shouldFollow()
+                && (hasCapacity(refusedBatchBytes) || hasUncommittedData() || (inIsr && refusedBatchBytes == 0));
     }
 
     private boolean hasCapacity(int batchBytes) {
