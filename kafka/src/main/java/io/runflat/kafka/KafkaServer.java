@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
 /** Serves the Kafka protocol on channels that the broker's listeners accept. Thread-safe. */
 public final class KafkaServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
+    private static final int DECODED_REQUEST_HEAP_DIVISOR = 8;
     private static final int FETCH_SESSION_HEAP_DIVISOR = 8;
     private static final long THREAD_IDLE_SECONDS = 30;
 
@@ -89,7 +90,8 @@ public final class KafkaServer implements AutoCloseable {
                 config.maxRequestBytes(),
                 config.idleTimeoutMs(),
                 new MemoryBudget(config.requestMemoryBytes()),
-                new MemoryBudget(config.responseMemoryBytes()));
+                new MemoryBudget(config.responseMemoryBytes()),
+                new MemoryBudget(Runtime.getRuntime().maxMemory() / DECODED_REQUEST_HEAP_DIVISOR));
         this.security = new ClientSecurity(config.security(), shards::getImage, saslExecutor, new ByteQuotas());
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         List<ApiFamily> apis = List.of(

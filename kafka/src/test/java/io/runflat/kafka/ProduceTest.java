@@ -119,7 +119,10 @@ class ProduceTest {
         byte[] declaringTwoGibibytes = {-1, -1, -1, -1, 7, 0, 0};
 
         assertThat(produceBatch(replaceRecords(header, raw))).isEqualTo(Errors.NONE);
-        assertThat(produceBatch(replaceRecords(header, declaringTwoGibibytes))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+        assertThat(produceBatch(replaceRecords(header, declaringTwoGibibytes))).isEqualTo(Errors.INVALID_RECORD);
+        assertThat(produceBatch(
+                        replaceRecords(header, Snappy.compress(extractRecords(createBatch("none", 900_000, 1, 2))))))
+                .isEqualTo(Errors.NONE);
     }
 
     @Test
@@ -336,6 +339,16 @@ class ProduceTest {
     void refusesTransactionalIdsWithAFatalError() {
         assertThat(initProducerId("payments").errorCode())
                 .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+    }
+
+    @Test
+    void acknowledgesAcksOneOnlyAfterTheCommit() {
+        partition.autoCommit = false;
+        client.sendRequest(createProduce(topic, createBatch(10)).setAcks((short) 1), 9);
+        assertThat(client.hasResponseWithin(1_000)).isFalse();
+
+        partition.commitBatches();
+        assertThat(client.hasResponseWithin(10)).isTrue();
     }
 
     private InitProducerIdResponseData initProducerId(String transactionalId) {

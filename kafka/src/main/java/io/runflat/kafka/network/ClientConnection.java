@@ -262,7 +262,14 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             closeChannel("invalid request: " + e);
             return;
         }
-        InFlightRequest request = new InFlightRequest(this, decoded.header(), frame, decoded.recordRanges());
+        HeapReservation heap = reserveHeap(decoded);
+        if (heap == null) {
+            releaseFrame(frame);
+            closeChannel(
+                    "the heap for large requests is exhausted, and a request has " + decoded.fieldCount() + " fields");
+            return;
+        }
+        InFlightRequest request = new InFlightRequest(this, decoded.header(), frame, decoded.recordRanges(), heap);
         if (decoded.api().key() != ApiKeys.PRODUCE) {
             releaseFrame(frame);
         }
@@ -270,9 +277,18 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         try {
             decoded.api().handler().accept(decoded.body(), request);
         } catch (RuntimeException e) {
+            heap.releaseBytes();
             LOG.error("The handler of {} failed", request, e);
             closeChannel(e.toString());
         }
+    }
+
+    /** Ordinary clients send Produce and Fetch requests with many fields all the time, so those are never refused. */
+    private @Nullable HeapReservation reserveHeap(RequestDecoder.DecodedRequest request) {
+        ApiKeys key = request.api().key();
+        return key == ApiKeys.PRODUCE || key == ApiKeys.FETCH
+                ? HeapReservation.NONE
+                : HeapReservation.tryReserve(limits.decodedRequestHeap(), request.fieldCount());
     }
 
     private boolean hasReadMemory() {

@@ -2,4 +2,8 @@ package io.runflat.kafka.network;
 
 /** The limits that all connections of a broker share. */
 public record ConnectionLimits(
-        int maxRequestBytes, long idleTimeoutMs, MemoryBudget requestMemory, MemoryBudget responseMemory) {}
+        int maxRequestBytes,
+        long idleTimeoutMs,
+        MemoryBudget requestMemory,
+        MemoryBudget responseMemory,
+        MemoryBudget decodedRequestHeap) {}

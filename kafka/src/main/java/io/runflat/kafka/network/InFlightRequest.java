@@ -30,16 +30,23 @@ public final class InFlightRequest implements RequestContext {
     private final ByteBuf frame;
     private final int frameSize;
     private final IntArrayList recordRanges;
+    private final HeapReservation heap;
     private volatile @Nullable Outcome outcome;
     private @Nullable Runnable writeListener;
     private @Nullable Runnable successorListener;
 
-    InFlightRequest(ClientConnection connection, RequestHeaderData header, ByteBuf frame, IntArrayList recordRanges) {
+    InFlightRequest(
+            ClientConnection connection,
+            RequestHeaderData header,
+            ByteBuf frame,
+            IntArrayList recordRanges,
+            HeapReservation heap) {
         this.connection = connection;
         this.header = header;
         this.frame = frame;
         this.frameSize = frame.readableBytes();
         this.recordRanges = recordRanges;
+        this.heap = heap;
     }
 
     public ClientConnection getConnection() {
@@ -196,6 +203,7 @@ public final class InFlightRequest implements RequestContext {
 
     private void completeRequest(Outcome result) {
         checkState(outcome == null, "request completed twice");
+        heap.releaseBytes();
         ResponseQueue responses = connection.getResponseQueue();
         responses.addUnsentBytes(result.sizeBytes());
         outcome = result;

@@ -18,6 +18,11 @@ public final class MemoryBudget {
         usedBytes.addAndGet(byteCount);
     }
 
+    /** Adds {@code byteCount} unless the budget is already exhausted. */
+    boolean tryAddBytes(long byteCount) {
+        return usedBytes.getAndUpdate(used -> used < limitBytes ? used + byteCount : used) < limitBytes;
+    }
+
     public void releaseBytes(long byteCount) {
         usedBytes.addAndGet(-byteCount);
     }

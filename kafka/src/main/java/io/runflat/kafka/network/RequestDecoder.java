@@ -20,7 +20,12 @@ final class RequestDecoder {
     /** The limit for APIs other than Produce, whose fields are all copied to the heap. */
     static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
 
-    record DecodedRequest(ApiRegistry.Api api, RequestHeaderData header, ApiMessage body, IntArrayList recordRanges) {}
+    record DecodedRequest(
+            ApiRegistry.Api api,
+            RequestHeaderData header,
+            ApiMessage body,
+            IntArrayList recordRanges,
+            int fieldCount) {}
 
     private RequestDecoder() {}
 
@@ -53,7 +58,7 @@ final class RequestDecoder {
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
         ApiMessage body = api.key().messageType.newRequest();
         body.read(reader, version);
-        return new DecodedRequest(api, header, body, reader.getRecordRanges());
+        return new DecodedRequest(api, header, body, reader.getRecordRanges(), reader.getFieldCount());
     }
 
     private static DecodedRequest wrapRawToken(ByteBuf frame, ApiRegistry registry) {
@@ -62,7 +67,8 @@ final class RequestDecoder {
                 Objects.requireNonNull(registry.findApi(apiKey)),
                 new RequestHeaderData().setRequestApiKey(apiKey),
                 new SaslAuthenticateRequestData().setAuthBytes(ByteBufUtil.getBytes(frame)),
-                new IntArrayList());
+                new IntArrayList(),
+                0);
     }
 
     /** A client that is newer than the broker expects a version 0 response and retries on the same connection. */
@@ -79,6 +85,7 @@ final class RequestDecoder {
                         api.key(), (short) 0, (short) 0, false, (_, context) -> context.sendResponse(response)),
                 new RequestHeaderData().setRequestApiKey(api.key().id).setCorrelationId(correlationId),
                 new ApiVersionsRequestData(),
-                new IntArrayList());
+                new IntArrayList(),
+                0);
     }
 }

@@ -21,6 +21,10 @@ final class RequestReader extends ByteBufferAccessor {
         super(frame);
     }
 
+    int getFieldCount() {
+        return fieldCount;
+    }
+
     /** The index and the length of each non-null records field, in wire order. */
     IntArrayList getRecordRanges() {
         return recordRanges;

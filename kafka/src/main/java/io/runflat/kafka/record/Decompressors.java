@@ -27,6 +27,9 @@ public final class Decompressors {
     private static final long SNAPPY_STREAM_MAGIC = 0x82534E4150505900L;
     private static final int SNAPPY_STREAM_HEADER_SIZE = 16;
 
+    /** The densest Snappy element copies 64 bytes and takes 3. */
+    private static final long MAX_SNAPPY_EXPANSION = 22;
+
     private Decompressors() {}
 
     /** Loads the native libraries, which writes and reads temporary files and so must not happen on an event loop. */
@@ -64,7 +67,7 @@ public final class Decompressors {
     private static long sumSnappyBlockSizes(ByteBuffer source) {
         if (source.remaining() < SNAPPY_STREAM_HEADER_SIZE
                 || source.getLong(source.position()) != SNAPPY_STREAM_MAGIC) {
-            return Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(source));
+            return readSnappyBlockSize(source, source.remaining());
         }
         long totalBytes = 0;
         source.position(source.position() + SNAPPY_STREAM_HEADER_SIZE);
@@ -74,9 +77,18 @@ public final class Decompressors {
                 throw new MalformedDataException("invalid Snappy block length " + blockLength);
             }
             int endPosition = source.position() + blockLength;
-            totalBytes += Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(source));
+            totalBytes += readSnappyBlockSize(source, blockLength);
             source.position(endPosition);
         }
         return totalBytes;
+    }
+
+    private static long readSnappyBlockSize(ByteBuffer source, int blockLength) {
+        long declaredBytes = Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(source));
+        if (declaredBytes > MAX_SNAPPY_EXPANSION * blockLength) {
+            throw new MalformedDataException(
+                    "a Snappy block of " + blockLength + " bytes cannot expand to " + declaredBytes);
+        }
+        return declaredBytes;
     }
 }
