@@ -3,9 +3,16 @@ package io.runflat.common;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Invariant checks that stay enabled in production. Invalid input gets an error result instead. */
+/** Checks that stay enabled in production. A failed {@code checkState} is a violated invariant, never bad input. */
 public final class Checks {
     private Checks() {}
+
+    /** For decoded input: a failure is a {@link MalformedDataException}. Appends {@code values} to {@code message}. */
+    public static void checkFormat(boolean condition, String message, Object... values) {
+        if (!condition) {
+            throw new MalformedDataException(message + ": " + Arrays.toString(values));
+        }
+    }
 
     public static void checkState(boolean condition, String message) {
         if (!condition) {

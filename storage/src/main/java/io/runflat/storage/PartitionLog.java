@@ -93,6 +93,8 @@ public interface PartitionLog {
     /**
      * Atomically discards all data and continues from {@code snapshot.start()}. The durable position is {@link
      * LogPosition#EMPTY} until the reset is durable.
+     *
+     * @throws io.runflat.common.MalformedDataException if the snapshot is invalid; the log is then unchanged
      */
     void resetTo(LogSnapshot snapshot);
 

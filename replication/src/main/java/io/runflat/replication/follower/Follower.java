@@ -1,5 +1,7 @@
 package io.runflat.replication.follower;
 
+import static io.runflat.common.Checks.checkFormat;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
@@ -108,6 +110,11 @@ public final class Follower {
     }
 
     void onSnapshot(LogSnapshot snapshot) {
+        checkFormat(
+                snapshot.start().epoch() <= leaderEpoch,
+                "Snapshot starts after the leader epoch",
+                snapshot.start(),
+                leaderEpoch);
         if (snapshot.start().offset() >= log.getCommittedOffset() || mayDiscardCommittedData(snapshot.start())) {
             LOG.info(
                     "Replica {} ends at {}, before the leader's log; continuing from {}",

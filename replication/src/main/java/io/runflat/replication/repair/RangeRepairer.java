@@ -2,6 +2,7 @@ package io.runflat.replication.repair;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.BrokerInfo;
@@ -103,6 +104,10 @@ public final class RangeRepairer {
 
         @Override
         public void onMessage(ByteBuf batches) {
+            if (batches.readableBytes() < Long.BYTES) {
+                throw new MalformedDataException(
+                        "Repair response of " + batches.readableBytes() + " bytes has no start offset");
+            }
             long peerStartOffset = batches.readLong();
             if (peerStartOffset > request.startOffset()) {
                 // Retention or an explicit deletion has already given up the data below that offset.

@@ -1,5 +1,8 @@
 package io.runflat.storage.checkpoint;
 
+import static io.runflat.common.Checks.checkFormat;
+import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
@@ -23,6 +26,12 @@ public record CheckpointSummary(
         WalCursor cursor = new WalCursor(
                 new WalFile(input.readInt(), input.readInt(), input.readBoolean()), input.readInt(), input.readLong());
         SharedFileRange sharedFiles = new SharedFileRange(input.readInt(), input.readInt());
+        checkFormat(
+                cursor.position() >= 0
+                        && cursor.position() <= cursor.file().sizeBytes()
+                        && cursor.position() % BLOCK_SIZE == 0,
+                "WAL cursor is not at a block of its file",
+                cursor);
         return new CheckpointSummary(
                 cursor, sharedFiles, input.readLong(), input.readLong(), input.readLong(), input.readLong());
     }

@@ -1,5 +1,7 @@
 package io.runflat.storage.history;
 
+import static io.runflat.common.Checks.checkFormat;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.EpochHistory;
@@ -93,8 +95,16 @@ public final class EpochTable implements EpochHistory {
 
     public void decodeMarkers(ByteBuf input) {
         List<LogPosition> decoded = new ArrayList<>();
-        for (int count = input.readInt(); count > 0; count--) {
-            decoded.add(new LogPosition(input.readInt(), input.readLong()));
+        LogPosition previous = LogPosition.EMPTY;
+        for (int count = ElementCounts.readCount(input, Integer.BYTES + Long.BYTES); count > 0; count--) {
+            LogPosition marker = new LogPosition(input.readInt(), input.readLong());
+            checkFormat(
+                    marker.epoch() > previous.epoch() && marker.offset() >= previous.offset(),
+                    "Epoch markers are not ascending",
+                    previous,
+                    marker);
+            decoded.add(marker);
+            previous = marker;
         }
         replaceMarkers(decoded);
     }

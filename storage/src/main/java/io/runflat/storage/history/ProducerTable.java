@@ -1,6 +1,7 @@
 package io.runflat.storage.history;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.ProducerHistory;
 import java.util.Arrays;
@@ -141,8 +142,8 @@ public final class ProducerTable implements ProducerHistory {
 
     /** Replaces the whole table. */
     public void decodeRows(ByteBuf input, long nowMs) {
-        int wordCount = Math.multiplyExact(input.readInt(), ROW_WORDS);
-        ByteBuf words = input.readSlice(Math.multiplyExact(wordCount, Long.BYTES));
+        int wordCount = ElementCounts.readCount(input, ROW_WORDS * Long.BYTES) * ROW_WORDS;
+        ByteBuf words = input.readSlice(wordCount * Long.BYTES);
         rows = new long[wordCount];
         words.nioBuffer().asLongBuffer().get(rows);
         rowsEnd = wordCount;
@@ -150,7 +151,15 @@ public final class ProducerTable implements ProducerHistory {
         undoEnd = 0;
         rowsByProducerId.clear();
         for (int row = 0; row < rowsEnd; row += ROW_WORDS) {
-            rowsByProducerId.put(rows[row + ROW_PRODUCER_ID], row);
+            long producerId = rows[row + ROW_PRODUCER_ID];
+            long state = rows[row + ROW_STATE];
+            if (getBatchCount(state) > RING_SIZE
+                    || getNewestSlot(state) >= RING_SIZE
+                    || producerId < 0
+                    || rowsByProducerId.put(producerId, row) != MISSING) {
+                throw new MalformedDataException(
+                        "Producer " + producerId + " with state " + state + " is invalid or repeated");
+            }
             rows[row + ROW_APPEND_TIME] = nowMs - rows[row + ROW_APPEND_TIME];
         }
     }

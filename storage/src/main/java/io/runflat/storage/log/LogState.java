@@ -1,11 +1,13 @@
 package io.runflat.storage.log;
 
+import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
@@ -144,13 +146,28 @@ public final class LogState {
     /** Returns the removed segments. */
     List<Segment> resetTo(LogPosition start, ByteBuf history, long nowMs) {
         // Two zero counts are the encoding of an empty history.
-        decodeHistory(history.isReadable() ? history : Unpooled.copyInt(0, 0), nowMs);
+        ByteBuf encoded = history.isReadable() ? history : Unpooled.copyInt(0, 0);
+        checkSnapshot(start, encoded.duplicate());
+        decodeHistory(encoded, nowMs);
         if (epochs.getEndEpoch() < start.epoch()) {
             epochs.appendMarker(start.epoch(), start.offset());
         }
         startOffset = start.offset();
         firstBatchOffset = start.offset();
         return discardData(start.offset());
+    }
+
+    /** A snapshot comes from a peer, so it is decoded once into temporary tables before it replaces anything. */
+    private static void checkSnapshot(LogPosition start, ByteBuf history) {
+        EpochTable markers = new EpochTable(start::offset);
+        markers.decodeMarkers(history);
+        new ProducerTable().decodeRows(history, 0);
+        checkFormat(
+                markers.getEndEpoch() <= start.epoch()
+                        && markers.findEpochOfOffset(start.offset()) == markers.getEndEpoch(),
+                "Snapshot has an epoch marker after its start",
+                markers.getEndEpoch(),
+                start);
     }
 
     public LogImage createImage(long nowMs) {
@@ -174,11 +191,23 @@ public final class LogState {
         segments.decodeSegments(partitionId, input);
         unflushedRuns.forEach(run -> appendBatches(run, nowMs));
         advanceCommittedOffset(committedOffset);
+        checkFormat(
+                0 <= firstBatchOffset && firstBatchOffset <= startOffset && startOffset <= tail.getCommittedOffset(),
+                "Checkpointed offsets are not ascending",
+                firstBatchOffset,
+                startOffset,
+                committedOffset);
     }
 
     void appendBatches(ByteBuf batches, long nowMs) {
         while (batches.isReadable()) {
             int size = RecordBatches.getSize(batches, batches.readerIndex());
+            if (size < RecordBatches.HEADER_SIZE
+                    || size > batches.readableBytes()
+                    || RecordBatches.getLastOffsetDelta(batches, batches.readerIndex()) < 0) {
+                throw new MalformedDataException(
+                        "Invalid batch of " + size + " bytes at offset " + tail.getEndOffset() + " of " + partitionId);
+            }
             appendBatch(batches, batches.readerIndex(), size, nowMs);
             batches.skipBytes(size);
         }

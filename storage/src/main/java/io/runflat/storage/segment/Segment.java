@@ -1,5 +1,7 @@
 package io.runflat.storage.segment;
 
+import static io.runflat.common.Checks.checkFormat;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.StorageConfig;
@@ -47,7 +49,7 @@ public record Segment(
     private static final int FORMAT_VERSION = 1;
 
     public static Segment decodeSegment(PartitionId partitionId, ByteBuf input) {
-        return new Segment(
+        Segment segment = new Segment(
                 partitionId,
                 input.readLong(),
                 input.readLong(),
@@ -61,6 +63,14 @@ public record Segment(
                 input.readLong(),
                 input.readInt(),
                 input.readLong());
+        checkFormat(
+                segment.indexIntervalBytes > 0
+                        && segment.endPosition >= 0
+                        && segment.baseOffset >= 0
+                        && segment.endOffset >= segment.baseOffset,
+                "Invalid segment",
+                segment);
+        return segment;
     }
 
     public void encodeSegment(ByteBuf output) {

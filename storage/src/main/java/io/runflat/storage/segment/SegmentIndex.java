@@ -28,18 +28,20 @@ final class SegmentIndex {
     static SegmentIndex loadIndex(FileSystem fileSystem, Path path, Segment segment, ReadBuffer readBuffer)
             throws IOException {
         // Later slots describe batches that a crash has made obsolete, or that the caller does not know yet.
-        int sizeBytes = Math.toIntExact((segment.endPosition() / segment.indexIntervalBytes() + 1) * IndexEntry.SIZE);
-        ByteBuffer buffer = readBuffer.prepareBuffer((int) Blocks.alignUp(sizeBytes));
-        int readBytes = 0;
-        if (sizeBytes > IndexEntry.SIZE) {
+        long lastSlot = segment.endPosition() / segment.indexIntervalBytes();
+        ByteBuffer slots = ByteBuffer.allocate(0);
+        if (lastSlot > 0) {
             try (FileHandle file = fileSystem.openFile(path, FileSystem.OpenMode.DIRECT_READ)) {
-                readBytes = Math.min(sizeBytes, file.read(buffer, 0));
+                int sizeBytes =
+                        Math.toIntExact((Math.min(lastSlot, file.getSize() / IndexEntry.SIZE) + 1) * IndexEntry.SIZE);
+                ByteBuffer buffer = readBuffer.prepareBuffer((int) Blocks.alignUp(sizeBytes));
+                int readBytes = Math.min(sizeBytes, file.read(buffer, 0));
+                slots = ByteBuffer.allocate(readBytes).put(0, buffer, 0, readBytes);
             } catch (NoSuchFileException e) {
                 CodeProbes.recordHit("storage.index_missing");
             }
         }
-        ByteBuffer slots = ByteBuffer.allocate(readBytes).put(0, buffer, 0, readBytes);
-        return new SegmentIndex(segment, slots, readBytes / IndexEntry.SIZE);
+        return new SegmentIndex(segment, slots, slots.capacity() / IndexEntry.SIZE);
     }
 
     /** Returns the last entry that satisfies {@code condition}, which holds for a prefix, or the segment's start. */

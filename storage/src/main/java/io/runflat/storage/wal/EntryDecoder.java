@@ -42,7 +42,8 @@ public final class EntryDecoder {
             if (payloadBytes <= input.remaining()) {
                 handler.handleEntry(header, Unpooled.wrappedBuffer(takeBytes(input, payloadBytes)));
             } else {
-                ByteBuf payload = Unpooled.wrappedBuffer(new byte[payloadBytes]).clear();
+                // Grows with the frames that follow, not with the declared size.
+                ByteBuf payload = Unpooled.buffer(input.remaining(), payloadBytes);
                 partialEntry = new PartialEntry(header, payload.writeBytes(input), payloadBytes);
             }
         }
