@@ -129,6 +129,7 @@ public final class ReplicaChecker {
             if (partition.isClosed()) {
                 return;
             }
+            LogPositionChecker.checkReplica(broker, partition.getId());
             checkOffsets();
             log.raiseEndOffset(partition.getHighWatermark());
             checkElectionPremises(partition.getId());

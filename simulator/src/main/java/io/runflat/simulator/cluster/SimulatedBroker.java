@@ -56,6 +56,9 @@ public final class SimulatedBroker extends SimulatedMachine {
     private long errorCountAtStart;
     private boolean shuttingDown;
 
+    /** From the latest request, so that the final shutdown overrides the restart of one that is in progress. */
+    private long shutdownDowntimeMs;
+
     SimulatedBroker(SimulatedCluster cluster, int brokerId) {
         super(cluster, "broker", brokerId);
 
@@ -118,6 +121,7 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     /** Does what SIGTERM does. */
     public void shutDownGracefully(long downtimeMs) {
+        shutdownDowntimeMs = downtimeMs;
         BrokerNode stopping = node;
         if (stopping == null || shuttingDown || getProcess().isPaused()) {
             return;
@@ -131,7 +135,7 @@ public final class SimulatedBroker extends SimulatedMachine {
         }
         handleCompletion(stopped, _ -> {
             checkResourcesReleased();
-            terminateProcess(Termination.CRASH, downtimeMs);
+            terminateProcess(Termination.CRASH, shutdownDowntimeMs);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.simulator.cluster;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.storage.DataDirectory;
 import io.runflat.testkit.SimulatedEventLoop;
@@ -22,6 +23,7 @@ public final class SimulatedDisk {
     private long maxLatencyNanos = HEALTHY_LATENCY_NANOS;
     private boolean stalled;
     private boolean damaged;
+    private DirectoryId detectablyOldId = DirectoryId.NONE;
 
     SimulatedDisk(String machineName, int index, RandomGenerator random) {
         this.path = Path.of("/data-" + index);
@@ -44,6 +46,15 @@ public final class SimulatedDisk {
 
     public void markDamaged() {
         damaged = true;
+    }
+
+    /** The directory ID of the copy that was restored last if it was below its witness, otherwise {@code NONE}. */
+    public DirectoryId getDetectablyOldId() {
+        return detectablyOldId;
+    }
+
+    public void setDetectablyOldId(DirectoryId directoryId) {
+        detectablyOldId = directoryId;
     }
 
     /** Returns null if {@code node} could not open this disk. */

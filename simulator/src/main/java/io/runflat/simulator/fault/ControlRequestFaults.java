@@ -34,12 +34,14 @@ final class ControlRequestFaults {
     private final FaultTimer timer;
     private final RandomGenerator random;
     private final List<AlterPartitionsRequest> pastRequests = new ArrayList<>();
+    private final StaleRequests staleRequests;
     private boolean delaying;
 
     ControlRequestFaults(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
         this.timer = timer;
         this.random = cluster.getScheduler().createRandom();
+        this.staleRequests = new StaleRequests(cluster, random);
     }
 
     ControllerChannel decorateChannel(ControllerChannel channel) {
@@ -50,6 +52,7 @@ final class ControlRequestFaults {
                     LOG.debug("Sending {}", proposals);
                     pastRequests.add(proposals);
                 }
+                staleRequests.sendStaleVariant(request);
                 boolean replication =
                         request instanceof AlterPartitionsRequest || request instanceof ReportPositionsRequest;
                 if (!replication || !delaying) {
@@ -74,6 +77,7 @@ final class ControlRequestFaults {
     void delayRequests() {
         LOG.info("Delaying control requests");
         delaying = true;
+        staleRequests.start();
         timer.scheduleEnd(() -> delaying = false);
         List<AlterPartitionsRequest> outdated = pastRequests.stream()
                 .filter(request -> request.proposals().stream().allMatch(proposal -> isOutdated(request, proposal)))

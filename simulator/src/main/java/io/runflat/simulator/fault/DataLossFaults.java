@@ -83,6 +83,7 @@ final class DataLossFaults {
             stopTarget(broker);
             LOG.info("Restoring {} to directory {} at sequence {}", copy.disk(), copy.directoryId(), copy.sequence());
             copy.disk().markDamaged();
+            copy.disk().setDetectablyOldId(isBelowWitness(copy) ? copy.directoryId() : DirectoryId.NONE);
             copy.disk().getFileSystem().restoreSnapshot(copy.snapshot());
         }
     }
