@@ -21,5 +21,10 @@
       <groupId>io.runflat</groupId>
       <artifactId>runflat-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

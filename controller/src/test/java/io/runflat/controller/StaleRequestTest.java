@@ -8,8 +8,10 @@ import static io.runflat.controller.protocol.ControllerError.UNKNOWN_TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
@@ -17,13 +19,17 @@ import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.controller.protocol.CreatePartitionsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.testkit.fuzz.RawPeer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -173,6 +179,28 @@ class StaleRequestTest {
         assertThat(cluster.sendExpectingNoChange(delayed).error()).isEqualTo(STALE_BROKER_EPOCH);
         cluster.crashBroker(1);
         assertThat(cluster.sendExpectingNoChange(delayed).error()).isEqualTo(STALE_BROKER_EPOCH);
+    }
+
+    @Test
+    void ignoresHeartbeatOfOlderIncarnation() {
+        TestBroker broker = cluster.getBroker(1);
+        List<DirectoryStatus> directories =
+                List.of(new DirectoryStatus(broker.directory.id, DirectoryHealth.FAILED, 0));
+        Heartbeat delayed = new Heartbeat(
+                cluster.getImage().formationId(),
+                0,
+                new Heartbeat.BrokerStatus(1, broker.getEpoch(), MetadataLog.Position.NONE, 0, true, directories),
+                0);
+        cluster.restartBroker(1);
+        ClusterImage imageBefore = cluster.getImage();
+
+        RawPeer peer = new RawPeer(cluster.scheduler, cluster.network, new Endpoint("peer", 1));
+        peer.connectIfClosed(TestCluster.VOTERS.get(TestCluster.FIRST_CONTROLLER), ControllerServices.HEARTBEATS);
+        peer.sendMessage(ControllerServices.HEARTBEATS, Heartbeat.CODEC.encode(delayed));
+        cluster.scheduler.runForMs(50);
+
+        assertThat(peer.findFirstMessage(ControllerServices.HEARTBEATS)).isNotNull();
+        assertThat(cluster.getImage()).isEqualTo(imageBefore);
     }
 
     private void recreateTopic() {

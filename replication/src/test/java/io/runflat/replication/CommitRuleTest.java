@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
@@ -83,8 +84,9 @@ class CommitRuleTest {
         cluster.commitValues(9);
     }
 
-    @Test
-    void commitsNothingFromEarlierEpochBeforeItsOwnMarkerIsDurable() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void commitsNothingFromEarlierEpochBeforeItsOwnMarkerIsDurable(int stalledBrokerId) {
         leader.setDiskStalled(true);
         cluster.getBroker(3).setDiskStalled(true);
         leader.append(7);
@@ -92,15 +94,14 @@ class CommitRuleTest {
         leader.crash();
         cluster.getBroker(3).setDiskStalled(false);
         cluster.waitUntil(() -> cluster.getBroker(3).getLog().getDurableOffset() == 1);
-        cluster.getBroker(3).setDiskStalled(true);
-
+        cluster.getBroker(stalledBrokerId).setDiskStalled(true);
         cluster.elect(2, List.of(2, 3));
         cluster.scheduler.runForMs(500);
         Partition partition = cluster.getBroker(2).getPartition();
         assertThat(partition.isMarkerCommitted()).isFalse();
         assertThat(partition.getHighWatermark()).isZero();
 
-        cluster.getBroker(3).setDiskStalled(false);
+        cluster.getBroker(stalledBrokerId).setDiskStalled(false);
         cluster.waitUntil(partition::isMarkerCommitted);
         assertThat(partition.getHighWatermark()).isEqualTo(1);
     }
@@ -149,6 +150,84 @@ class CommitRuleTest {
 
         cluster.getBroker(3).setDiskStalled(false);
         assertThat(cluster.waitForProposal().action()).isEqualTo(Action.CONFIRM_MIN_INSYNC_REPLICAS);
+    }
+
+    @Test
+    void leaderOfEarlierEpochDoesNotServeFollowersOfItsNextLeadership() {
+        cluster.elect(2, List.of(1, 2, 3), 2, 3);
+        cluster.elect(1, List.of(1, 2, 3), 2, 3);
+        leader.append(7);
+        cluster.scheduler.runForMs(200);
+
+        for (int brokerId : List.of(2, 3)) {
+            assertThat(cluster.getBroker(brokerId).getLog().getEndPosition()).isEqualTo(new LogPosition(1, 0));
+        }
+    }
+
+    @Test
+    void reportsTimeoutWithoutOffsetForAppendThatCommitsLater() {
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.getBroker(3).setDiskStalled(true);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(31_000);
+        assertThat(result.error).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+        assertThat(result.baseOffset).isEqualTo(-1);
+
+        cluster.getBroker(2).setDiskStalled(false);
+        cluster.waitUntil(() -> leader.getPartition().getHighWatermark() == 1);
+        assertThat(leader.readCommitted()).containsExactly(7L);
+    }
+
+    @Test
+    void leaderWithFailedDiskRefusesWritesWithoutTheController() {
+        leader.fileSystem.getFaults().failOperations((_, _) -> true);
+        leader.append(7);
+        cluster.waitUntil(() -> leader.directory.getHealth() == DirectoryHealth.FAILED);
+
+        assertThat(cluster.waitForResult(leader.append(8)).error).isEqualTo(PartitionError.STORAGE_ERROR);
+        assertThat(leader.readCommitted()).doesNotContain(8L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void acknowledgedRecordIsOnTwoDisksAfterPowerLossOnEveryBroker(int stalledBrokerId) {
+        cluster.getBroker(stalledBrokerId).setDiskStalled(true);
+        cluster.commitValues(7);
+
+        List<TestBroker> brokers =
+                cluster.replicas.stream().map(cluster::getBroker).toList();
+        for (TestBroker broker : brokers) {
+            broker.process.losePower();
+            broker.fileSystem.losePower(0);
+        }
+        brokers.forEach(TestBroker::start);
+
+        assertThat(brokers)
+                .filteredOn(broker -> broker.id != stalledBrokerId)
+                .extracting(broker -> broker.getLog().getEndOffset())
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
+    void leaderDoesNotCountItsWriteOfEarlierEpochThatCompletesAfterTheElection() {
+        TestBroker successor = cluster.getBroker(2);
+        leader.setDiskStalled(true);
+        successor.setDiskStalled(true);
+        leader.append(7);
+        cluster.scheduler.runForMs(20);
+        leader.crash();
+
+        // The write completes behind the election in the shard's queue, and the marker is never written.
+        successor.setShardStalled(true);
+        cluster.elect(2, List.of(2, 3));
+        successor.setDiskStalled(false);
+        cluster.scheduler.runForMs(20);
+        successor.setDiskStalled(true);
+        successor.setShardStalled(false);
+        cluster.scheduler.runForMs(500);
+
+        assertThat(successor.getLog().getDurableOffset()).isEqualTo(1);
+        assertThat(successor.getPartition().getHighWatermark()).isZero();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.replication.TestBroker.AppendResult;
+import io.runflat.storage.history.ProducerTable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -89,5 +90,22 @@ class IdempotenceTest {
         assertThat(gap.error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(gap.baseOffset).isEqualTo(-1);
         assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void followerThatExpiredTheProducerStillReplicatesItsBatches() {
+        cluster.waitForResult(cluster.getBroker(1).append(0, 7, 0, 0));
+        cluster.waitForCatchUp(2);
+        ProducerTable producers = (ProducerTable) cluster.getBroker(2).getLog().getProducerHistory();
+        producers.expireProducers(Long.MAX_VALUE, 1);
+        assertThat(producers.classifyBatch(7, (short) 0, 1, 1)).isEqualTo(ProducerTable.UNKNOWN_PRODUCER);
+
+        assertThat(cluster.waitForResult(cluster.getBroker(1).append(1, 7, 0, 1)).error)
+                .isEqualTo(PartitionError.NONE);
+        cluster.elect(2, List.of(1, 2, 3));
+
+        assertThat(cluster.waitForResult(cluster.getBroker(2).append(1, 7, 0, 1)).baseOffset)
+                .isEqualTo(1);
+        assertThat(cluster.getBroker(2).readCommitted()).containsExactly(0L, 1L);
     }
 }

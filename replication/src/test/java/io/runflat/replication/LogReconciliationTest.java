@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TopicId;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.StorageConfig;
 import java.io.IOException;
@@ -188,6 +189,22 @@ class LogReconciliationTest {
         cluster.publish();
         assertThat(third.getLog()).isNull();
         assertThat(first.getPartition()).isNull();
+    }
+
+    @Test
+    void startsEmptyLogForTopicThatWasRecreatedWhileBrokerWasDown() {
+        cluster.commitValues(1, 2);
+        TestBroker broker = cluster.getBroker(3);
+        cluster.waitUntil(() -> broker.getLog().getDurableOffset() == 2);
+        broker.crash();
+        broker.start();
+        cluster.topicId = new TopicId(2, 2);
+        cluster.elect(1, List.of(1, 2));
+
+        assertThat(broker.directory.getLogStore(0).getLogs()).singleElement().satisfies(log -> {
+            assertThat(log.getPartitionId().topicId()).isEqualTo(cluster.topicId);
+            assertThat(log.getEndOffset()).isZero();
+        });
     }
 
     private static long getRepairCount() {

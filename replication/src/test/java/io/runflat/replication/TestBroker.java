@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
-import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.controller.client.ControllerChannel;
@@ -46,7 +45,7 @@ final class TestBroker {
     private final ControllerChannel controller;
     private final PartitionId partitionId;
     private SimulatedEventLoop walLoop;
-    private EventLoop shardLoop;
+    private SimulatedEventLoop shardLoop;
     private ReplicaManager manager;
 
     static final class AppendResult {
@@ -105,6 +104,10 @@ final class TestBroker {
 
     void setDiskStalled(boolean stalled) {
         walLoop.setStalled(stalled);
+    }
+
+    void setShardStalled(boolean stalled) {
+        shardLoop.setStalled(stalled);
     }
 
     BrokerInfo createInfo() {

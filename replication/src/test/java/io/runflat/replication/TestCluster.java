@@ -37,6 +37,7 @@ final class TestCluster implements ControllerChannel {
     final List<ReportPositionsRequest> positionReports = new ArrayList<>();
 
     ControllerError proposalResult = ControllerError.NONE;
+    TopicId topicId = PARTITION_ID.topicId();
     List<Integer> replicas = List.of(1, 2, 3);
     List<Integer> targetReplicas = List.of();
     List<Integer> isr = List.of(1, 2, 3);
@@ -146,7 +147,7 @@ final class TestCluster implements ControllerChannel {
                 leader == PartitionInfo.NO_BROKER,
                 forcedElectionEpoch,
                 List.of());
-        TopicInfo topic = new TopicInfo(PARTITION_ID.topicId(), "events", TopicConfig.DEFAULT, List.of(partition));
+        TopicInfo topic = new TopicInfo(topicId, "events", TopicConfig.DEFAULT, List.of(partition));
         return new ClusterImage(
                 1,
                 version,

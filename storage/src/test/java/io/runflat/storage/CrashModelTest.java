@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
  */
 final class CrashModelTest {
     private static final long FIRST_SEED = Long.getLong("storage.firstSeed", 0);
-    private static final long SEED_COUNT = Long.getLong("storage.seedCount", 40);
+    private static final long SEED_COUNT = Long.getLong("storage.seedCount", 100);
     private static final int RESTART_COUNT = 8;
 
     @Test

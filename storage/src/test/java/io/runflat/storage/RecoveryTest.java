@@ -258,6 +258,26 @@ final class RecoveryTest {
         assertThat(storage.directory.getMetadataVersion()).isEqualTo(42);
     }
 
+    @Test
+    void missingIdentityReplacesTheIdAndKeepsDataAndFormation() throws IOException {
+        List<TestBatch> batches = writeBatchesAndLosePower(200);
+        storage.fileSystem.deleteIfExists(IDENTITY);
+        storage.openDirectory();
+
+        assertRecovered(batches, false);
+        assertThat(storage.directory.getFormationId()).isEqualTo(SimulatedStorage.FORMATION_ID);
+    }
+
+    @Test
+    void damagedCheckpointLengthLosesAllLaterLogsAndReplacesTheId() throws IOException {
+        writeBatchesAndLosePower(200);
+        storage.fileSystem.corruptByte(CHECKPOINT, 0);
+        storage.openDirectory();
+
+        assertThat(storage.directory.getId()).isNotEqualTo(originalId);
+        assertThat(storage.findLog(0)).isNull();
+    }
+
     private List<TestBatch> writeBatchesAndLosePower(int count) {
         storage.scheduler.runForMs(100);
         List<TestBatch> batches = storage.appendCommittedBatches(storage.createLog(0), count, 200);

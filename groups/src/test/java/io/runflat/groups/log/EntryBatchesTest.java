@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class EntryBatchesTest {
     /** Existing logs hold this format, so it may only be extended. */
-    private static final String VERSION_1_BATCH =
+    static final String VERSION_1_BATCH =
             "000000000000000000000099ffffffff02bc3996ec000000000000000000000000001100000000000000"
                     + "11ffffffffffffffffffffffffffff00000001cc010000000201bc0104b601181a010c024202671c0274"
                     + "0270026d022a0a026d0102691802630268080a02080270020602071e040c02670269026e062002670218"

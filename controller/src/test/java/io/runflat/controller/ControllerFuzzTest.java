@@ -1,0 +1,122 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.Endpoint;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.ClientMessage;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.CreatePartitionsRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.testkit.fuzz.FuzzMessage;
+import io.runflat.testkit.fuzz.FuzzTest;
+import io.runflat.testkit.fuzz.RawPeer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A peer sends arbitrary requests and heartbeats to the active controller, which must continue to serve. */
+class ControllerFuzzTest extends FuzzTest {
+    private static final List<String> SERVICES = List.of(ControllerServices.REQUESTS, ControllerServices.HEARTBEATS);
+    private static final Endpoint PEER_ENDPOINT = new Endpoint("peer", 1);
+
+    /** One partition lacks an ISR member, and the other is in a recovery election. */
+    private static final class Fixture {
+        final TestCluster cluster = new TestCluster(3);
+        final PartitionId online = cluster.createPartition("online", 3, 1, 2);
+        final PartitionId recovering = cluster.createPartition("recovering", 3);
+
+        Fixture() {
+            cluster.restartBroker(3);
+        }
+    }
+
+    @Override
+    protected List<byte[]> createSeeds() {
+        Fixture fixture = new Fixture();
+        long formationId = fixture.cluster.getImage().formationId();
+        List<byte[]> seeds = new ArrayList<>();
+        for (ControllerRequest<?> request : createRequests(fixture)) {
+            seeds.add(FuzzMessage.encodeInput(encodeMessage(new ClientMessage.Request(1, formationId, 0, request))));
+        }
+        seeds.add(FuzzMessage.encodeInput(
+                encodeMessage(new ClientMessage.Subscription(formationId, 2)),
+                encodeMessage(new ClientMessage.FragmentAcknowledgement()),
+                encodeMessage(new ClientMessage.Ping())));
+        TestBroker broker = fixture.cluster.getBroker(1);
+        List<DirectoryStatus> directories = List.of(new DirectoryStatus(broker.directory.id, DirectoryHealth.FULL, 5));
+        var status = new Heartbeat.BrokerStatus(1, broker.getEpoch(), MetadataLog.Position.NONE, 1, false, directories);
+        seeds.add(FuzzMessage.encodeInput(
+                new FuzzMessage(1, Heartbeat.CODEC.encode(new Heartbeat(formationId, 1, status, 0)))));
+        return seeds;
+    }
+
+    private static FuzzMessage encodeMessage(ClientMessage message) {
+        return new FuzzMessage(0, ClientMessage.CODEC.encode(message));
+    }
+
+    private static List<ControllerRequest<?>> createRequests(Fixture fixture) {
+        TestCluster cluster = fixture.cluster;
+        TopicId topicId = fixture.online.topicId();
+        var directory = new DirectoryStatus(new DirectoryId(4), DirectoryHealth.HEALTHY, 0);
+        var placedTopic = new CreateTopicsRequest.Topic("placed", 2, 2, List.of(), Map.of("retention.ms", "9"));
+        var change =
+                new AlterTopicConfigsRequest.Change("min.insync.replicas", AlterTopicConfigsRequest.Operation.SET, "1");
+        var targets = List.of(
+                new ElectLeadersRequest.Target(fixture.online, 1),
+                new ElectLeadersRequest.Target(fixture.recovering, 1));
+        return List.of(
+                new RegisterBrokerRequest(
+                        4, 1, -1, "rack", Map.of("CLIENT", PEER_ENDPOINT), PEER_ENDPOINT, 1, List.of(directory)),
+                cluster.createProposal(fixture.online, Action.CHANGE_ISR, 1, 2, 3),
+                cluster.createAnswer(fixture.recovering, 3, new LogPosition(0, 5)),
+                new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch()),
+                TestCluster.createTopicRequest("assigned", 1, 2),
+                new CreateTopicsRequest(List.of(placedTopic), TopicDefaults.STANDARD, false),
+                new CreatePartitionsRequest(List.of(new CreatePartitionsRequest.Topic(topicId, 2, List.of())), false),
+                new CreatePartitionsRequest(
+                        List.of(new CreatePartitionsRequest.Topic(topicId, 2, List.of(List.of(1, 2, 3)))), false),
+                new DeleteTopicsRequest(List.of(topicId)),
+                new AlterTopicConfigsRequest(
+                        List.of(new AlterTopicConfigsRequest.Topic(topicId, List.of(change), false)), false),
+                new AlterReassignmentsRequest(
+                        List.of(new AlterReassignmentsRequest.Reassignment(fixture.online, List.of(2, 1))), true),
+                new ElectLeadersRequest(ElectLeadersRequest.Type.PREFERRED, targets, false),
+                new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, targets, false),
+                new DescribeQuorumRequest());
+    }
+
+    @Override
+    protected void runInput(byte[] input) {
+        TestCluster cluster = new Fixture().cluster;
+        RawPeer peer = new RawPeer(cluster.scheduler, cluster.network, PEER_ENDPOINT);
+        for (FuzzMessage message : FuzzMessage.decodeInput(input)) {
+            peer.connectIfClosed(TestCluster.VOTERS.get(TestCluster.FIRST_CONTROLLER), message.selectFrom(SERVICES));
+            peer.sendMessage(message.selectFrom(SERVICES), message.payload());
+            cluster.scheduler.runForMs(60);
+        }
+
+        AllocateProducerIdsRequest request =
+                new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch());
+        assertThat(cluster.send(request).error()).isEqualTo(ControllerError.NONE);
+        assertThat(cluster.controllerErrors).isEmpty();
+    }
+}
