@@ -110,7 +110,8 @@ public final class Rig {
         if (options.hasLoopDisks) {
             clusterOptions.setBrokerMemoryBytes(options.brokerMemoryBytes);
         }
-        if (launcher instanceof RunflatLauncher) {
+        if (launcher instanceof RunflatLauncher runflat) {
+if (options.hasSharedDisks) { clusterOptions.setLauncher(new SharedDiskLauncher(runflat)); }
             options.nodeProperties.forEach(clusterOptions::setProperty);
             options.jvmOptions.forEach(option -> clusterOptions.addJvmOption(_ -> true, option));
         }

@@ -56,10 +56,7 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
      */
     public final void start() throws IOException {
         startNode();
-        Thread.ofPlatform().daemon().name("preload").start(() -> {
-            ProcessFiles.deleteExtractedLibraries();
-            ProcessFiles.preloadClasses();
-        });
+        ProcessFiles.startMaintenance(ThreadEventLoop.start("program-files"));
     }
 
     /** Blocks for a bounded time, after which the process should exit. May run while {@link #start} blocks. */
