@@ -36,8 +36,9 @@ public enum ScenarioPreset {
     PAUSE(25, "--fault=pause,node=2,at=2s,for=3s"),
     TWO_STALLS(45, "--fault=stall,node=1+2,at=2s,for=5s"),
     ALL_SLOW(60, "--fault=throttle,node=brokers,at=2s,for=15s,rate=50%"),
-    COLD_STALL(40, "--fault=cold-cache,node=1,at=2s", "--fault=stall-all,node=1,at=5s,for=8s,label=stall after eviction"),
-POWER_LOSS(30, "--fault=power-loss,node=all,at=5s,for=1s"),
+    COLD_STALL(
+            40, "--fault=cold-cache,node=1,at=2s", "--fault=stall-all,node=1,at=5s,for=8s,label=stall after eviction"),
+    POWER_LOSS(30, "--fault=power-loss,node=all,at=5s,for=1s"),
     REPLAY(30, createReplay("1MiB")),
     REPLAY_64K(30, createReplay("64KiB")),
     REPLAY_4K(30, createReplay("4KiB"));

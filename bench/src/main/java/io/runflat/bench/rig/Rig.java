@@ -111,7 +111,9 @@ public final class Rig {
             clusterOptions.setBrokerMemoryBytes(options.brokerMemoryBytes);
         }
         if (launcher instanceof RunflatLauncher runflat) {
-if (options.hasSharedDisks) { clusterOptions.setLauncher(new SharedDiskLauncher(runflat)); }
+            if (options.hasSharedDisks) {
+                clusterOptions.setLauncher(new SharedDiskLauncher(runflat));
+            }
             options.nodeProperties.forEach(clusterOptions::setProperty);
             options.jvmOptions.forEach(option -> clusterOptions.addJvmOption(_ -> true, option));
         }

@@ -55,10 +55,13 @@ public final class RigOptions {
             description = "Give each node its own loop-mounted ext4 image, with real disk faults. Needs root.")
     boolean hasLoopDisks;
 
-    @Option(names = "--shared-disk", description = "Put each Runflat broker's JDK, jars and log output on its data disk.")
-boolean hasSharedDisks;
+    @Option(
+            names = "--shared-disk",
+            description = "Put each Runflat broker's JDK, jars and log output on its data disk.")
+    boolean hasSharedDisks;
 
-@Option( names = "--broker-memory",
+    @Option(
+            names = "--broker-memory",
             paramLabel = "SIZE",
             converter = SizeConverter.class,
             description = "With loop disks: each broker's memory, page cache included (default: 4GiB).")

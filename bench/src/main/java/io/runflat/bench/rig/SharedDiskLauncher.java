@@ -42,7 +42,10 @@ record SharedDiskLauncher(RunflatLauncher original) implements NodeLauncher {
             LocalFiles.createDirectories(home);
             SystemCommands.runCommand("cp", "--recursive", "--dereference", root.resolve("bin"), libraries, home);
             SystemCommands.runCommand(
-                    "cp", "--recursive", Path.of(System.getProperty("java.home")).toRealPath(), home.resolve("jdk"));
+                    "cp",
+                    "--recursive",
+                    Path.of(System.getProperty("java.home")).toRealPath(),
+                    home.resolve("jdk"));
             Files.createSymbolicLink(node.getLogFile(), Files.createFile(home.resolve("server.log")));
         } catch (IOException e) {
             throw new BenchException("Cannot install Runflat in " + home, e);

@@ -1,19 +1,19 @@
 package io.runflat.server.process;
-import io.runflat.common.EventLoop;
-import java.net.URISyntaxException;
-import java.util.ArrayList;
-import java.util.jar.JarFile;
-import java.util.stream.Stream;
 
+import io.runflat.common.EventLoop;
 import java.io.IOException;
 import java.net.JarURLConnection;
+import java.net.URISyntaxException;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,75 +23,77 @@ final class ProcessFiles {
     private static final Pattern NODE_CLASS = Pattern.compile("io/runflat/(?!bench/|cli/)[\\w/$]+\\.class");
     private static final Pattern EXTRACTED_LIBRARY = Pattern.compile("(snappy-|liblz4-java-)[\\w.-]+\\.so");
     private static final Path MEMORY_MAP = Path.of("/proc/self/maps");
-private static final long READ_INTERVAL_MS = 30_000;
+    private static final long READ_INTERVAL_MS = 30_000;
 
     private ProcessFiles() {}
 
-/** {@code loop} must allow blocking. */
-static void startMaintenance(EventLoop loop) {
-loop.execute(() -> {
-try {
-if (Files.exists(MEMORY_MAP)) {
-List<Path> mappedFiles = listMappedFiles();
-ResidentFiles residentFiles = new ResidentFiles();
-residentFiles.lockFiles(Stream.concat(mappedFiles.stream(), listJars().stream()).toList());
-residentFiles.readUnlockedFiles();
-loop.schedulePeriodic(READ_INTERVAL_MS, residentFiles::readUnlockedFiles);
-deleteExtractedLibraries(mappedFiles);
-}
-preloadClasses();
-} catch (IOException | URISyntaxException | ClassNotFoundException e) {
-LOG.warn("Cannot prepare the program's files for a disk stall: {}", e.toString());
-}
-});
-}
+    /** {@code loop} must allow blocking. */
+    static void startMaintenance(EventLoop loop) {
+        loop.execute(() -> {
+            try {
+                if (Files.exists(MEMORY_MAP)) {
+                    List<Path> mappedFiles = listMappedFiles();
+                    ResidentFiles residentFiles = new ResidentFiles();
+                    residentFiles.lockFiles(Stream.concat(mappedFiles.stream(), listJars().stream())
+                            .toList());
+                    residentFiles.readUnlockedFiles();
+                    loop.schedulePeriodic(READ_INTERVAL_MS, residentFiles::readUnlockedFiles);
+                    deleteExtractedLibraries(mappedFiles);
+                }
+                preloadClasses();
+            } catch (IOException | URISyntaxException | ClassNotFoundException e) {
+                LOG.warn("Cannot prepare the program's files for a disk stall: {}", e.toString());
+            }
+        });
+    }
 
-/** Lists the JVM's libraries, its module image and class data archive, and the extracted native libraries. */
-private static List<Path> listMappedFiles() throws IOException {
-return Files.readAllLines(MEMORY_MAP).stream()
-.filter(line -> line.contains("/"))
-.map(line -> Path.of(line.substring(line.indexOf('/'))))
-.distinct()
-.filter(Files::isRegularFile)
-.toList();
-}
+    /** Lists the JVM's libraries, its module image and class data archive, and the extracted native libraries. */
+    private static List<Path> listMappedFiles() throws IOException {
+        return Files.readAllLines(MEMORY_MAP).stream()
+                .filter(line -> line.contains("/"))
+                .map(line -> Path.of(line.substring(line.indexOf('/'))))
+                .distinct()
+                .filter(Files::isRegularFile)
+                .toList();
+    }
 
-/** The search also makes the class loader open every jar, which it would otherwise do on first use. */
-private static List<Path> listJars() throws IOException, URISyntaxException {
-List<Path> jars = new ArrayList<>();
-for (URL url : Collections.list(ProcessFiles.class.getClassLoader().getResources(JarFile.MANIFEST_NAME))) {
-if (url.openConnection() instanceof JarURLConnection jar) {
-jars.add(Path.of(jar.getJarFileURL().toURI()));
-}
-}
-return jars;
-}
+    /** The search also makes the class loader open every jar, which it would otherwise do on first use. */
+    private static List<Path> listJars() throws IOException, URISyntaxException {
+        List<Path> jars = new ArrayList<>();
+        for (URL url : Collections.list(ProcessFiles.class.getClassLoader().getResources(JarFile.MANIFEST_NAME))) {
+            if (url.openConnection() instanceof JarURLConnection jar) {
+                jars.add(Path.of(jar.getJarFileURL().toURI()));
+            }
+        }
+        return jars;
+    }
 
-/** Saves an event loop the time to parse Runflat's own classes when it first handles a failure. */
-private static void preloadClasses() throws IOException, ClassNotFoundException {
-ClassLoader loader = ProcessFiles.class.getClassLoader();
-for (URL url : Collections.list(loader.getResources("io/runflat/"))) {
-if (url.openConnection() instanceof JarURLConnection jar) {
-for (JarEntry entry : Collections.list(jar.getJarFile().entries())) {
-if (NODE_CLASS.matcher(entry.getName()).matches()) {
-loader.loadClass(entry.getName().replace(".class", "").replace('/', '.'));
-}
-}
-}
-}
-}
+    /** Saves an event loop the time to parse Runflat's own classes when it first handles a failure. */
+    private static void preloadClasses() throws IOException, ClassNotFoundException {
+        ClassLoader loader = ProcessFiles.class.getClassLoader();
+        for (URL url : Collections.list(loader.getResources("io/runflat/"))) {
+            if (url.openConnection() instanceof JarURLConnection jar) {
+                for (JarEntry entry : Collections.list(jar.getJarFile().entries())) {
+                    if (NODE_CLASS.matcher(entry.getName()).matches()) {
+                        loader.loadClass(entry.getName().replace(".class", "").replace('/', '.'));
+                    }
+                }
+            }
+        }
+    }
 
-/**
- * Unlinks the copies that the Snappy and LZ4 bindings have extracted to the temporary directory and mapped. They
- * rely on deletion at exit, which neither a halt nor SIGKILL runs, so every start would leave two files.
- */
-private static void deleteExtractedLibraries(List<Path> mappedFiles) throws IOException {
-Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir")).toRealPath();
-for (Path file : mappedFiles) {
-if (temporaryDirectory.equals(file.getParent()) && EXTRACTED_LIBRARY.matcher(file.getFileName().toString()).matches()) {
-Files.deleteIfExists(file);
-Files.deleteIfExists(Path.of(file + ".lck"));
-}
-}
-}
+    /**
+     * Unlinks the copies that the Snappy and LZ4 bindings have extracted to the temporary directory and mapped. They
+     * rely on deletion at exit, which neither a halt nor SIGKILL runs, so every start would leave two files.
+     */
+    private static void deleteExtractedLibraries(List<Path> mappedFiles) throws IOException {
+        Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir")).toRealPath();
+        for (Path file : mappedFiles) {
+            if (temporaryDirectory.equals(file.getParent())
+                    && EXTRACTED_LIBRARY.matcher(file.getFileName().toString()).matches()) {
+                Files.deleteIfExists(file);
+                Files.deleteIfExists(Path.of(file + ".lck"));
+            }
+        }
+    }
 }
