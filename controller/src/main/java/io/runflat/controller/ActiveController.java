@@ -3,6 +3,7 @@ package io.runflat.controller;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterCredentialsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest;
 import io.runflat.controller.protocol.AlterQuotasRequest;
@@ -21,6 +22,7 @@ import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
@@ -52,6 +54,7 @@ final class ActiveController {
     private final Reassignments reassignments;
     private final TopicControl topics;
     private final TopicConfigControl topicConfigs;
+    private final BrokerConfigControl brokerConfigs;
     private final SecurityControl security;
     private @Nullable ScheduledTask tickTask;
     private long lastTickMs;
@@ -77,6 +80,7 @@ final class ActiveController {
         this.reassignments = new Reassignments(state, partitions);
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
+        this.brokerConfigs = new BrokerConfigControl(writer);
         this.security = new SecurityControl(writer);
     }
 
@@ -148,6 +152,8 @@ final class ActiveController {
                 brokers.requireWrittenVersionForUnfencing();
             }
             case AlterTopicConfigsRequest request -> serveAdmin(request, topicConfigs::alterConfigs, responder);
+            case AlterBrokerConfigsRequest request -> serveAdmin(request, brokerConfigs::alterConfigs, responder);
+            case UnregisterBrokerRequest request -> serveAdmin(request, registrations::unregisterBroker, responder);
             case CreateAclsRequest request -> serveAdmin(request, security::createAcls, responder);
             case DeleteAclsRequest request -> serveAdmin(request, security::deleteAcls, responder);
             case AlterCredentialsRequest request -> serveAdmin(request, security::alterCredentials, responder);
@@ -215,6 +221,7 @@ final class ActiveController {
                 writer.getCommittedIndex(),
                 writer.getCommittedVersion(),
                 config.voters(),
-                brokers.describeSessions());
+                brokers.describeSessions(),
+                config.placementWidth());
     }
 }

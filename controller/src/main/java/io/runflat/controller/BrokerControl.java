@@ -56,6 +56,11 @@ final class BrokerControl {
         sessions.put(brokerId, new BrokerSession(false, writer.getWrittenVersion()));
     }
 
+    void removeSession(int brokerId) {
+        prober.cancelProbe(brokerId);
+        sessions.remove(brokerId);
+    }
+
     void handleHeartbeat(Heartbeat.BrokerStatus status) {
         if (!EpochChecks.isCurrentIncarnation(state, status.brokerId(), status.brokerEpoch())) {
             CodeProbes.recordHit("controller.stale_heartbeat");

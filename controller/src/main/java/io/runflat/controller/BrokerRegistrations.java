@@ -5,8 +5,10 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.controller.protocol.RegisterBrokerRequest.Response;
+import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
@@ -70,6 +72,32 @@ final class BrokerRegistrations {
         partitions.removeFromAllIsrs(request.brokerId());
         brokers.startSession(request.brokerId());
         return new Response(ControllerError.NONE, epoch, List.of());
+    }
+
+    Outcome unregisterBroker(UnregisterBrokerRequest request) {
+        int brokerId = request.brokerId();
+        if (state.findBroker(brokerId) == null) {
+            return new Outcome(ControllerError.BROKER_ID_NOT_REGISTERED, "Broker " + brokerId + " is not registered");
+        }
+        if (!EpochChecks.isCurrentIncarnation(state, brokerId, request.brokerEpoch())) {
+            return new Outcome(ControllerError.STALE_BROKER_EPOCH, "Broker " + brokerId + " has registered again");
+        }
+        long replicaCount = state.getTopics().stream()
+                .flatMap(topic -> topic.getPartitions().stream())
+                .filter(partition -> partition.replicas().contains(brokerId))
+                .count();
+        if (replicaCount > 0) {
+            return new Outcome(
+                    ControllerError.INVALID_REQUEST,
+                    "Broker " + brokerId + " has " + replicaCount + " replicas; drain it first");
+        }
+        if (!brokers.getSession(brokerId).isExpired()) {
+            return new Outcome(ControllerError.INVALID_REQUEST, "Broker " + brokerId + " is running; stop it first");
+        }
+        LOG.info("Unregistering broker {}", brokerId);
+        writer.writeRecord(new MetadataRecord.BrokerRemoval(brokerId));
+        brokers.removeSession(brokerId);
+        return Outcome.SUCCESS;
     }
 
     private static boolean isWellFormed(RegisterBrokerRequest request) {

@@ -42,7 +42,7 @@ final class Reassignments {
             }
             targetReplicas = originalReplicas;
         } else {
-            TopicValidation.checkReplicas(state, targetReplicas);
+            TopicValidation.checkReplicas(state, targetReplicas, partition.replicas());
         }
         if (!allowFactorChange && targetReplicas.size() != originalReplicas.size()) {
             throw new RefusalException(

@@ -66,7 +66,7 @@ final class ReplicaPlacer {
 
     ReplicaPlacer(MetadataState state, int width) {
         this.width = width;
-        this.ring = new BrokerRing(state.getBrokers());
+        this.ring = new BrokerRing(getUncordonedBrokers(state));
         for (BrokerInfo broker : ring.getBrokers()) {
             Node node = new Node(broker, nodes.size(), ring.getBrokers().size());
             nodes.add(node);
@@ -75,20 +75,34 @@ final class ReplicaPlacer {
         state.forEachPartition((_, partition) -> countPartition(partition));
     }
 
+    static List<BrokerInfo> getUncordonedBrokers(MetadataState state) {
+        return state.getBrokers().stream()
+                .filter(broker -> !state.getBrokerOverrides().isCordoned(broker.id()))
+                .toList();
+    }
+
     static boolean isAvailable(BrokerInfo broker) {
         return broker.directories().stream().anyMatch(directory -> broker.isAdmissible(directory.id()));
     }
 
     private void countPartition(PartitionInfo partition) {
-        Node leader = getNode(partition.replicas().getFirst());
-        leader.leaderCount++;
-        for (int index = 0; index < partition.replicas().size(); index++) {
-            Node node = getNode(partition.replicas().get(index));
+        partition.directories().forEach(directoryId -> directoryReplicaCounts.merge(directoryId, 1, Integer::sum));
+        List<Node> replicas = getUncordonedReplicas(partition);
+        for (int index = 0; index < replicas.size(); index++) {
+            Node leader = replicas.getFirst();
+            Node node = replicas.get(index);
             node.replicaCount++;
+            leader.leaderCount += index == 0 ? 1 : 0;
             leader.followerCounts[node.ringIndex] += index > 0 ? 1 : 0;
             leader.successorCounts[node.ringIndex] += index == 1 ? 1 : 0;
-            directoryReplicaCounts.merge(partition.directories().get(index), 1, Integer::sum);
         }
+    }
+
+    private List<Node> getUncordonedReplicas(PartitionInfo partition) {
+        return partition.replicas().stream()
+                .filter(nodesById::containsKey)
+                .map(this::getNode)
+                .toList();
     }
 
     /** Returns the replicas of {@code count} partitions for a topic that already has {@code existing}. */
@@ -101,8 +115,9 @@ final class ReplicaPlacer {
             node.topicFollowerCounts.clear();
         }
         for (PartitionInfo partition : existing) {
-            getNode(partition.replicas().getFirst()).topicLeaderCount++;
-            partition.replicas().forEach(brokerId -> getNode(brokerId).topicLoad++);
+            List<Node> replicas = getUncordonedReplicas(partition);
+            replicas.stream().findFirst().ifPresent(leader -> leader.topicLeaderCount++);
+            replicas.forEach(node -> node.topicLoad++);
         }
         // All leaders come first, so that the choice of followers can compensate for them.
         List<Node> leaders = selectLeaders(count);
@@ -199,6 +214,6 @@ final class ReplicaPlacer {
     }
 
     private Node getNode(int brokerId) {
-        return Objects.requireNonNull(nodesById.get(brokerId), "Broker is not registered");
+        return Objects.requireNonNull(nodesById.get(brokerId), "Broker is not registered or is cordoned");
     }
 }

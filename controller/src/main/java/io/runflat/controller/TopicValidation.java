@@ -72,12 +72,13 @@ final class TopicValidation {
                     INVALID_REPLICATION_FACTOR,
                     "The replication factor is " + replicationFactor + "; expected 1 to " + MAX_REPLICATION_FACTOR);
         }
-        List<BrokerInfo> brokers = state.getBrokers();
+        List<BrokerInfo> brokers = ReplicaPlacer.getUncordonedBrokers(state);
         if (replicationFactor > brokers.size()) {
             throw new RefusalException(
                     INVALID_REPLICATION_FACTOR,
                     "The replication factor is " + replicationFactor + ", but the number of registered brokers is "
-                            + brokers.size());
+                            + brokers.size()
+                            + (brokers.size() < state.getBrokers().size() ? " without those that are cordoned" : ""));
         }
         if (brokers.stream().noneMatch(ReplicaPlacer::isAvailable)) {
             throw new RefusalException(
@@ -87,7 +88,7 @@ final class TopicValidation {
 
     static void checkAssignments(MetadataState state, List<List<Integer>> assignments, int replicationFactor) {
         for (List<Integer> replicas : assignments) {
-            checkReplicas(state, replicas);
+            checkReplicas(state, replicas, List.of());
             if (replicas.size() != replicationFactor) {
                 throw new RefusalException(
                         INVALID_REPLICA_ASSIGNMENT,
@@ -102,7 +103,8 @@ final class TopicValidation {
         }
     }
 
-    static void checkReplicas(MetadataState state, List<Integer> replicas) {
+    /** A cordoned broker may keep a replica that is among {@code currentReplicas}. */
+    static void checkReplicas(MetadataState state, List<Integer> replicas, List<Integer> currentReplicas) {
         if (replicas.isEmpty() || replicas.size() > MAX_REPLICATION_FACTOR) {
             throw new RefusalException(
                     INVALID_REPLICA_ASSIGNMENT,
@@ -116,6 +118,11 @@ final class TopicValidation {
                 throw new RefusalException(
                         INVALID_REPLICA_ASSIGNMENT,
                         "Assignment " + replicas + " names broker " + brokerId + ", which is not registered");
+            }
+            if (state.getBrokerOverrides().isCordoned(brokerId) && !currentReplicas.contains(brokerId)) {
+                throw new RefusalException(
+                        INVALID_REPLICA_ASSIGNMENT,
+                        "Assignment " + replicas + " names broker " + brokerId + ", which is cordoned");
             }
         }
     }

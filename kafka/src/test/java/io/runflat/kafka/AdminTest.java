@@ -3,6 +3,7 @@ package io.runflat.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
@@ -132,11 +133,11 @@ class AdminTest {
     }
 
     @Test
-    void altersTopicSettingsButNotThoseOfBrokersOrTheOffsetsTopic() {
+    void forwardsSettingsExceptThoseOfTheOffsetsTopicAndOfMalformedBrokerIds() {
         broker.createTopic(TopicInfo.OFFSETS_TOPIC_NAME, 1);
         broker.adminResponder = _ -> new Outcome.Response(List.of(Outcome.SUCCESS));
 
-        assertThat(alterSetting(ConfigResource.Type.BROKER, "1", SET)).isEqualTo(Errors.INVALID_CONFIG);
+        assertThat(alterSetting(ConfigResource.Type.BROKER, "-1", SET)).isEqualTo(Errors.INVALID_REQUEST);
         assertThat(alterSetting(ConfigResource.Type.BROKER, "1", DELETE)).isEqualTo(Errors.NONE);
         assertThat(alterSetting(ConfigResource.Type.TOPIC, TopicInfo.OFFSETS_TOPIC_NAME, SET))
                 .isEqualTo(Errors.INVALID_CONFIG);
@@ -145,7 +146,13 @@ class AdminTest {
 
         var change = new AlterTopicConfigsRequest.Change("retention.ms", AlterTopicConfigsRequest.Operation.SET, "5");
         var expected = new AlterTopicConfigsRequest.Topic(topic.id(), List.of(change), false);
-        assertThat(broker.adminRequests).containsExactly(new AlterTopicConfigsRequest(List.of(expected), false));
+        var deletion =
+                new AlterTopicConfigsRequest.Change("retention.ms", AlterTopicConfigsRequest.Operation.DELETE, "5");
+        var expectedBroker = new AlterBrokerConfigsRequest.Broker(1, List.of(deletion), false);
+        assertThat(broker.adminRequests)
+                .containsExactly(
+                        new AlterBrokerConfigsRequest(List.of(expectedBroker), false),
+                        new AlterTopicConfigsRequest(List.of(expected), false));
     }
 
     @Test

@@ -155,7 +155,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
 
     @Override
     public ClusterImage getImage() {
-        return new ClusterImage(1, 1, brokers, topics, topicsByName, securityImage);
+        return new ClusterImage(1, 1, brokers, topics, topicsByName, securityImage, BrokerOverrides.EMPTY);
     }
 
     @Override

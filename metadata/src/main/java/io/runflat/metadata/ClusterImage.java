@@ -21,18 +21,19 @@ public record ClusterImage(
         SortedMap<Integer, BrokerInfo> brokers,
         SortedMap<TopicId, TopicInfo> topics,
         SortedMap<String, TopicInfo> topicsByName,
-        SecurityImage security) {
+        SecurityImage security,
+        BrokerOverrides overrides) {
     public static final ClusterImage EMPTY = new ClusterImage(
             0, 0, Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap());
 
-    /** Creates an image without ACLs, credentials and quotas. */
+    /** Creates an image without ACLs, credentials, quotas and dynamic broker settings. */
     public ClusterImage(
             long formationId,
             long version,
             SortedMap<Integer, BrokerInfo> brokers,
             SortedMap<TopicId, TopicInfo> topics,
             SortedMap<String, TopicInfo> topicsByName) {
-        this(formationId, version, brokers, topics, topicsByName, SecurityImage.EMPTY);
+        this(formationId, version, brokers, topics, topicsByName, SecurityImage.EMPTY, BrokerOverrides.EMPTY);
     }
 
     public @Nullable PartitionInfo findPartition(PartitionId partitionId) {

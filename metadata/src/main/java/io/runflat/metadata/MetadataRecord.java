@@ -7,6 +7,7 @@ import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,14 @@ public sealed interface MetadataRecord {
     /** The lowest producer ID that was never allocated. */
     @WireTag(7)
     record NextProducerId(long producerId) implements MetadataRecord {}
+
+    /** Replaces the dynamic settings of a broker or of {@link BrokerOverrides#CLUSTER_DEFAULT}. */
+    @WireTag(8)
+    record BrokerConfig(int brokerId, Map<String, String> values) implements MetadataRecord {}
+
+    /** Removes a broker that has no replica, with its dynamic settings. */
+    @WireTag(9)
+    record BrokerRemoval(int brokerId) implements MetadataRecord {}
 
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}

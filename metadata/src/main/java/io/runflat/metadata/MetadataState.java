@@ -26,6 +26,7 @@ public final class MetadataState {
     private final Map<String, TopicState> topicsByName = new HashMap<>();
     private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
+    private BrokerOverrides overrides = BrokerOverrides.EMPTY;
     private int partitionCount;
     private int initialLeaderEpoch;
     private long nextProducerId;
@@ -43,6 +44,9 @@ public final class MetadataState {
         switch (record) {
             case MetadataRecord.Formation newFormation -> formation = newFormation;
             case MetadataRecord.Broker broker -> brokers.put(broker.info().id(), broker);
+            case MetadataRecord.BrokerConfig config ->
+                overrides = overrides.replaceValues(config.brokerId(), config.values());
+            case MetadataRecord.BrokerRemoval removal -> removeBroker(removal.brokerId());
             case MetadataRecord.Topic topic -> putTopic(topic);
             case MetadataRecord.Partition partition -> putPartition(partition);
             case MetadataRecord.TopicRemoval removal -> removeTopic(removal.id());
@@ -53,6 +57,11 @@ public final class MetadataState {
             case MetadataRecord.Credential change -> security.setCredential(change.key(), change.credential());
             case MetadataRecord.Quota change -> security.setQuota(change.key(), change.bytesPerSecond());
         }
+    }
+
+    private void removeBroker(int brokerId) {
+        brokers.remove(brokerId);
+        overrides = overrides.replaceValues(brokerId, Map.of());
     }
 
     private void putTopic(MetadataRecord.Topic record) {
@@ -91,6 +100,7 @@ public final class MetadataState {
         records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         records.add(new MetadataRecord.NextProducerId(nextProducerId));
         records.addAll(brokers.values());
+        overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
         records.addAll(security.createRecords());
         for (TopicState topic : topics.values()) {
             records.add(new MetadataRecord.Topic(topic.getId(), topic.getName(), topic.getConfig()));
@@ -116,7 +126,8 @@ public final class MetadataState {
                 Collections.unmodifiableSortedMap(brokerInfos),
                 Collections.unmodifiableSortedMap(byId),
                 Collections.unmodifiableSortedMap(byName),
-                security.createImage());
+                security.createImage(),
+                overrides);
         return lastImage;
     }
 
@@ -145,6 +156,10 @@ public final class MetadataState {
 
     public SecurityState getSecurity() {
         return security;
+    }
+
+    public BrokerOverrides getBrokerOverrides() {
+        return overrides;
     }
 
     public int getInitialLeaderEpoch() {

@@ -73,6 +73,12 @@ public record TopicConfig(
         return Math.min(Integer.parseInt(getValue(TopicSetting.MIN_INSYNC_REPLICAS)), replicaCount);
     }
 
+    /** Returns whether {@code setting}, a list of throttled replicas, names that replica. */
+    public boolean containsReplica(TopicSetting setting, int partitionIndex, int brokerId) {
+        String replicas = getValue(setting);
+        return replicas.equals("*") || ("," + replicas + ",").contains("," + partitionIndex + ":" + brokerId + ",");
+    }
+
     private static String resolveValue(TopicSetting setting, Map<String, String> topic, Map<String, String> broker) {
         return topic.getOrDefault(setting.getName(), broker.getOrDefault(setting.getName(), setting.getDefaultValue()));
     }

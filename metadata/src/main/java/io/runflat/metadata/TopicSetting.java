@@ -3,7 +3,9 @@ package io.runflat.metadata;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The supported topic settings, with Kafka's names and types. Every other name is refused. */
@@ -22,6 +24,20 @@ public enum TopicSetting {
             "producer",
             requireChoice("recompression by the broker is not supported", "producer"),
             "Batches are stored as the producer compressed them."),
+    FOLLOWER_THROTTLED_REPLICAS(
+            "follower.replication.throttled.replicas",
+            null,
+            Type.LIST,
+            "",
+            requireReplicaList(),
+            "The replicas whose catch-up is throttled."),
+    LEADER_THROTTLED_REPLICAS(
+            "leader.replication.throttled.replicas",
+            null,
+            Type.LIST,
+            "",
+            requireReplicaList(),
+            "The replicas that, as leaders, throttle the catch-up of their followers."),
     MAX_MESSAGE_BYTES(
             "max.message.bytes",
             "message.max.bytes",
@@ -88,10 +104,18 @@ public enum TopicSetting {
         LIST
     }
 
-    private record Validator(String validValues, UnaryOperator<String> parser) {}
+    record Validator(String validValues, UnaryOperator<String> parser) {
+        String parseValue(String settingName, String value) {
+            try {
+                return parser.apply(value);
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("Invalid " + settingName + "=" + value + ": " + e.getMessage(), e);
+            }
+        }
+    }
 
     private final String settingName;
-    private final String brokerSettingName;
+    private final @Nullable String brokerSettingName;
     private final Type type;
     private final String defaultValue;
     private final String documentation;
@@ -101,7 +125,7 @@ public enum TopicSetting {
 
     TopicSetting(
             String settingName,
-            String brokerSettingName,
+            @Nullable String brokerSettingName,
             Type type,
             String defaultValue,
             Validator validator,
@@ -112,6 +136,13 @@ public enum TopicSetting {
         this.defaultValue = defaultValue;
         this.validator = validator;
         this.documentation = documentation;
+    }
+
+    /** Returns the settings whose default is a broker setting. */
+    public static List<TopicSetting> listWithBrokerDefault() {
+        return Arrays.stream(values())
+                .filter(setting -> setting.brokerSettingName != null)
+                .toList();
     }
 
     public static @Nullable TopicSetting findByName(String settingName) {
@@ -138,9 +169,9 @@ public enum TopicSetting {
         return settingName;
     }
 
-    /** The broker setting that gives the default for new topics. */
+    /** The broker setting that gives the default for new topics, or else the name of this setting. */
     public String getBrokerSettingName() {
-        return brokerSettingName;
+        return Objects.requireNonNullElse(brokerSettingName, settingName);
     }
 
     public Type getType() {
@@ -166,14 +197,25 @@ public enum TopicSetting {
      */
     public String normalizeValue(String value) {
         String text = value.strip();
-        try {
-            return validator.parser().apply(type == Type.BOOLEAN ? text.toLowerCase(Locale.ROOT) : text);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException("Invalid " + settingName + "=" + value + ": " + e.getMessage(), e);
-        }
+        return validator.parseValue(settingName, type == Type.BOOLEAN ? text.toLowerCase(Locale.ROOT) : text);
     }
 
-    private static Validator requireChoice(String reason, String... choices) {
+    private static Validator requireReplicaList() {
+        String validValues = "* or a comma-separated list of PARTITION:BROKER";
+        Pattern replicaPattern = Pattern.compile("(0|[1-9]\\d{0,9}):(0|[1-9]\\d{0,9})");
+        return new Validator(validValues, value -> {
+            List<String> items = Arrays.stream(value.split(","))
+                    .map(String::strip)
+                    .filter(item -> !item.isEmpty())
+                    .toList();
+            if (!items.equals(List.of("*")) && !items.stream().allMatch(replicaPattern.asMatchPredicate())) {
+                throw new IllegalArgumentException("expected " + validValues);
+            }
+            return String.join(",", items);
+        });
+    }
+
+    static Validator requireChoice(String reason, String... choices) {
         String validValues = String.join(" or ", choices);
         return new Validator(validValues, value -> {
             if (!List.of(choices).contains(value)) {
@@ -183,7 +225,7 @@ public enum TopicSetting {
         });
     }
 
-    private static Validator requireRange(long minimum, long maximum) {
+    static Validator requireRange(long minimum, long maximum) {
         String validValues = "an integer from " + minimum + " to " + maximum;
         return new Validator(validValues, value -> {
             long number;

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
-import io.runflat.common.MalformedDataException;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.protocol.ClientMessage;
@@ -149,10 +148,14 @@ public final class BrokerLifecycle {
 
     private void publishMetadata() {
         BrokerInfo broker = metadata.getState().findBroker(identity.brokerId());
-        if (phase != Phase.FOLLOWING_METADATA || broker == null) {
+        if (phase != Phase.FOLLOWING_METADATA) {
             return;
         }
-        if (broker.epoch() > brokerEpoch) {
+        if (broker == null) {
+            if (publisher.getAppliedImage().brokers().containsKey(identity.brokerId())) {
+                fail("Broker " + identity.brokerId() + " was unregistered while it was fenced");
+            }
+        } else if (broker.epoch() > brokerEpoch) {
             fail("Another process at " + broker.internalEndpoint() + " has registered with node.id=" + broker.id());
         } else if (broker.epoch() == brokerEpoch) {
             publisher.publishIfNewer();
@@ -233,14 +236,7 @@ public final class BrokerLifecycle {
 
         @Override
         public void onMetadataUpdate(ControllerMessage.MetadataUpdate update) {
-            for (ControllerMessage.LogItem item : update.items()) {
-                if (item.snapshot() && item.version() > metadata.getVersion()) {
-                    metadata.loadSnapshot(item.position(), item.bytes());
-                } else if (item.snapshot() || !metadata.applyEntry(item.position(), item.bytes())) {
-                    throw new MalformedDataException(
-                            "Metadata version " + item.version() + " does not follow " + metadata.getVersion());
-                }
-            }
+            update.applyTo(metadata);
             if (phase == Phase.LOADING_METADATA) {
                 phase = Phase.REGISTERING;
                 registrar.sendRegistration();

@@ -12,6 +12,9 @@ interface ClusterMember {
         return new Heartbeat(0, 0, null, 0);
     }
 
+    /** Called for each status of any controller, and with null when its connection ends. */
+    default void onControllerStatus(int nodeId, @Nullable ControllerStatus status) {}
+
     /** Called for each status of a controller that leads the log. Returns whether that controller may be used. */
     default boolean acceptController(int nodeId, ControllerStatus status) {
         return true;

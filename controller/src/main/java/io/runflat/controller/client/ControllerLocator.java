@@ -140,6 +140,7 @@ final class ControllerLocator {
         @Override
         public void onMessage(ByteBuf message) {
             ControllerStatus status = ControllerStatus.CODEC.decode(message);
+            member.onControllerStatus(nodeId, status);
             boolean accepted =
                     status.role() != ControllerStatus.Role.STANDBY && member.acceptController(nodeId, status);
             activeStatus = accepted && status.role() == ControllerStatus.Role.ACTIVE ? status : null;
@@ -148,6 +149,7 @@ final class ControllerLocator {
 
         @Override
         public void onDisconnected() {
+            member.onControllerStatus(nodeId, null);
             activeStatus = null;
             selectController();
         }

@@ -35,5 +35,6 @@ public enum ControllerError {
     DUPLICATE_BROKER_REGISTRATION,
     /** A directory of the registering broker is below its witness and must get a new ID. */
     DIRECTORY_ROLLED_BACK,
-    RESOURCE_NOT_FOUND
+    RESOURCE_NOT_FOUND,
+    BROKER_ID_NOT_REGISTERED
 }

@@ -1,7 +1,9 @@
 package io.runflat.controller.protocol;
 
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.common.codec.WireTag;
+import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog;
 import java.util.List;
 
@@ -19,7 +21,18 @@ public sealed interface ControllerMessage {
 
     /** Continues a subscription without a gap. */
     @WireTag(3)
-    record MetadataUpdate(List<LogItem> items) implements ControllerMessage {}
+    record MetadataUpdate(List<LogItem> items) implements ControllerMessage {
+        public void applyTo(CommittedMetadata metadata) {
+            for (LogItem item : items) {
+                if (item.snapshot() && item.version() > metadata.getVersion()) {
+                    metadata.loadSnapshot(item.position(), item.bytes());
+                } else if (item.snapshot() || !metadata.applyEntry(item.position(), item.bytes())) {
+                    throw new MalformedDataException(
+                            "Metadata version " + item.version() + " does not follow " + metadata.getVersion());
+                }
+            }
+        }
+    }
 
     @WireTag(4)
     record Pong() implements ControllerMessage {}

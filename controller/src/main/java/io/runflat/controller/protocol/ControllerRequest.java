@@ -3,6 +3,7 @@ package io.runflat.controller.protocol;
 /** A request whose response is a record of type {@code R}. */
 public sealed interface ControllerRequest<R>
         permits AllocateProducerIdsRequest,
+                AlterBrokerConfigsRequest,
                 AlterCredentialsRequest,
                 AlterPartitionsRequest,
                 AlterQuotasRequest,
@@ -16,7 +17,8 @@ public sealed interface ControllerRequest<R>
                 DescribeQuorumRequest,
                 ElectLeadersRequest,
                 RegisterBrokerRequest,
-                ReportPositionsRequest {
+                ReportPositionsRequest,
+                UnregisterBrokerRequest {
     /** Creates the response for a request that was refused as a whole or whose outcome is unknown. */
     R createErrorResponse(ControllerError error);
 }

@@ -20,10 +20,11 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
             long committedIndex,
             long metadataVersion,
             Map<Integer, Endpoint> voters,
-            List<BrokerSession> brokers) {}
+            List<BrokerSession> brokers,
+            int placementWidth) {}
 
     @Override
     public Response createErrorResponse(ControllerError error) {
-        return new Response(error, -1, -1, -1, -1, Map.of(), List.of());
+        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0);
     }
 }

@@ -1,6 +1,7 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
@@ -10,6 +11,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.security.AclOperation;
@@ -25,13 +27,14 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/** IncrementalAlterConfigs and AlterConfigs. Topic settings are dynamic, and broker settings are not. */
+/** IncrementalAlterConfigs and AlterConfigs. The controller stores and validates the settings. */
 public final class AlterConfigsApis implements ApiFamily {
     private static final List<Operation> OPERATIONS = List.of(Operation.values());
 
-    /** kafka-reassign-partitions deletes these from every topic when it verifies a reassignment. */
-    private static final List<String> THROTTLE_SETTINGS =
-            List.of("leader.replication.throttled.replicas", "follower.replication.throttled.replicas");
+    private static final List<String> OFFSETS_TOPIC_SETTINGS = List.of(
+            TopicSetting.MIN_INSYNC_REPLICAS.getName(),
+            TopicSetting.LEADER_THROTTLED_REPLICAS.getName(),
+            TopicSetting.FOLLOWER_THROTTLED_REPLICAS.getName());
 
     private record Alteration(byte resourceType, String resourceName, List<Change> changes, ErrorSink errors) {}
 
@@ -94,8 +97,6 @@ public final class AlterConfigsApis implements ApiFamily {
             }
             List<Change> changes = resource.configs().stream()
                     .map(entry -> new Change(entry.name(), OPERATIONS.get(entry.configOperation()), entry.value()))
-                    .filter(change ->
-                            change.operation() != Operation.DELETE || !THROTTLE_SETTINGS.contains(change.name()))
                     .toList();
             alterations.add(new Alteration(resource.resourceType(), resource.resourceName(), changes, errors));
         }
@@ -110,6 +111,8 @@ public final class AlterConfigsApis implements ApiFamily {
             RequestContext context) {
         var batch = new ControllerBatch<AlterTopicConfigsRequest.Topic, Outcome>(
                 controller, context, RequestTimeouts.DEFAULT_MS);
+        var brokerBatch = new ControllerBatch<AlterBrokerConfigsRequest.Broker, Outcome>(
+                controller, context, RequestTimeouts.DEFAULT_MS);
         for (Alteration alteration : alterations) {
             ErrorSink errors = alteration.errors();
             ConfigResource.Type type = ConfigResource.Type.forId(alteration.resourceType());
@@ -122,14 +125,19 @@ public final class AlterConfigsApis implements ApiFamily {
                     && !context.getPermissions().isAllowedOnCluster(AclOperation.ALTER_CONFIGS)) {
                 errors.setError(Errors.CLUSTER_AUTHORIZATION_FAILED, null);
             } else if (type == ConfigResource.Type.BROKER) {
-                checkBrokerChanges(alteration);
+                addBrokerChanges(alteration, replaceAll, brokerBatch);
             } else if (type != ConfigResource.Type.TOPIC) {
                 errors.setError(Errors.INVALID_REQUEST, "Resource type " + type + " is not supported");
             } else if (topic == null) {
                 errors.setUnknownTopic(alteration.resourceName());
             } else if (topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME)
-                    && (replaceAll || !alteration.changes().stream().allMatch(AlterConfigsApis::isMinInsyncReplicas))) {
-                errors.setError(Errors.INVALID_CONFIG, "Only min.insync.replicas of " + topic.name() + " can change");
+                    && (replaceAll
+                            || !alteration.changes().stream()
+                                    .map(Change::name)
+                                    .allMatch(OFFSETS_TOPIC_SETTINGS::contains))) {
+                errors.setError(
+                        Errors.INVALID_CONFIG,
+                        "Only " + OFFSETS_TOPIC_SETTINGS + " of " + topic.name() + " can change");
             } else {
                 batch.addElement(
                         new AlterTopicConfigsRequest.Topic(topic.id(), alteration.changes(), replaceAll),
@@ -139,25 +147,28 @@ public final class AlterConfigsApis implements ApiFamily {
         batch.sendRequest(
                 topics -> new AlterTopicConfigsRequest(topics, validateOnly),
                 Outcome.Response::outcomes,
-                () -> context.sendResponse(response));
+                () -> brokerBatch.sendRequest(
+                        brokers -> new AlterBrokerConfigsRequest(brokers, validateOnly),
+                        Outcome.Response::outcomes,
+                        () -> context.sendResponse(response)));
     }
 
-    /** A deletion succeeds, since no dynamic value exists. */
-    private static void checkBrokerChanges(Alteration alteration) {
-        List<String> refusedNames = alteration.changes().stream()
-                .filter(change -> change.operation() != Operation.DELETE)
-                .map(Change::name)
-                .toList();
-        if (refusedNames.isEmpty()) {
-            alteration.errors().setError(Errors.NONE, null);
-        } else {
-            alteration
-                    .errors()
-                    .setError(Errors.INVALID_CONFIG, "Dynamic broker settings are not supported: " + refusedNames);
+    /** The empty resource name selects the default of all brokers. */
+    private static void addBrokerChanges(
+            Alteration alteration,
+            boolean replaceAll,
+            ControllerBatch<AlterBrokerConfigsRequest.Broker, Outcome> batch) {
+        String name = alteration.resourceName();
+        long brokerId = name.matches("\\d{1,10}") ? Long.parseLong(name) : Long.MAX_VALUE;
+        if (!name.isEmpty() && brokerId > Integer.MAX_VALUE) {
+            alteration.errors().setError(Errors.INVALID_REQUEST, "Expected a broker ID but got " + name);
+            return;
         }
-    }
-
-    private static boolean isMinInsyncReplicas(Change change) {
-        return change.name().equals(TopicSetting.MIN_INSYNC_REPLICAS.getName());
+        batch.addElement(
+                new AlterBrokerConfigsRequest.Broker(
+                        name.isEmpty() ? BrokerOverrides.CLUSTER_DEFAULT : (int) brokerId,
+                        alteration.changes(),
+                        replaceAll),
+                alteration.errors()::setOutcome);
     }
 }

@@ -6,6 +6,8 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.metadata.BrokerOverrides;
+import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
@@ -98,10 +100,42 @@ public final class DescribeConfigsApi implements ApiFamily {
         } else if (name.equals(Integer.toString(config.brokerId()))) {
             config.brokerSettings()
                     .forEach((key, setting) -> result.configs().add(describeBrokerSetting(key, setting)));
-        } else if (!name.isEmpty()) { // The empty name selects the dynamic cluster-wide defaults, and there are none.
+            addDynamicSettings(result, config.brokerId());
+        } else if (name.isEmpty()) {
+            addDynamicSettings(result, BrokerOverrides.CLUSTER_DEFAULT);
+        } else {
             errors.setError(Errors.INVALID_REQUEST, "Expected broker ID " + config.brokerId() + " but got " + name);
         }
         return result;
+    }
+
+    private void addDynamicSettings(DescribeConfigsResult result, int brokerId) {
+        BrokerOverrides overrides = shards.getImage().overrides();
+        for (BrokerSetting setting : BrokerSetting.values()) {
+            String name = setting.getName();
+            String value = overrides.findValue(brokerId, setting);
+            if (value == null) {
+                continue;
+            }
+            boolean isClusterDefault = brokerId == BrokerOverrides.CLUSTER_DEFAULT
+                    || !overrides.getValues(brokerId).containsKey(name);
+            byte source = (isClusterDefault
+                            ? ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG
+                            : ConfigSource.DYNAMIC_BROKER_CONFIG)
+                    .id();
+            result.configs()
+                    .add(new DescribeConfigsResourceResult()
+                            .setName(name)
+                            .setValue(value)
+                            .setConfigSource(source)
+                            .setConfigType(
+                                    ConfigType.valueOf(setting.getType().name()).id())
+                            .setDocumentation(setting.getDocumentation())
+                            .setSynonyms(List.of(new DescribeConfigsSynonym()
+                                    .setName(name)
+                                    .setValue(value)
+                                    .setSource(source))));
+        }
     }
 
     private static DescribeConfigsResourceResult describeTopicSetting(TopicConfig topic, TopicSetting setting) {

@@ -8,6 +8,9 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -171,7 +174,15 @@ public final class Follower {
 
     void onStreamClosed(SessionKind nextSession) {
         stream = null;
-        subscribe(nextSession);
+        subscribe(nextSession == SessionKind.CATCH_UP && isThrottled() ? SessionKind.THROTTLED : nextSession);
+    }
+
+    /** Moves a stream of a catch-up session to another session if a throttle has started or ended. */
+    void checkThrottle(SessionKind currentSession) {
+        if ((currentSession == SessionKind.THROTTLED) != isThrottled()) {
+            unsubscribe();
+            subscribeLater();
+        }
     }
 
     void onConnectionLost() {
@@ -212,6 +223,28 @@ public final class Follower {
     }
 
     private SessionKind getPreferredSession() {
-        return intake.isInIsr() ? SessionKind.LIVE : SessionKind.CATCH_UP;
+        if (intake.isInIsr()) {
+            return SessionKind.LIVE;
+        }
+        return isThrottled() ? SessionKind.THROTTLED : SessionKind.CATCH_UP;
+    }
+
+    /** An ISR member is never throttled. */
+    private boolean isThrottled() {
+        TopicInfo topic = shard.getImage().topics().get(replica.getId().topicId());
+        if (intake.isInIsr() || topic == null) {
+            return false;
+        }
+        int index = replica.getId().index();
+        int brokerId = shard.getBrokerId();
+        return topic.config().containsReplica(TopicSetting.FOLLOWER_THROTTLED_REPLICAS, index, brokerId)
+                || topic.config()
+                        .containsReplica(
+                                TopicSetting.LEADER_THROTTLED_REPLICAS,
+                                index,
+                                replica.getInfo().leader())
+                || (replica.getInfo().addingReplicas().contains(brokerId)
+                        && shard.getImage().overrides().findValue(brokerId, BrokerSetting.REASSIGNMENT_THROTTLED_RATE)
+                                != null);
     }
 }

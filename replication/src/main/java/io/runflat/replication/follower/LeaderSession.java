@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.SessionKind;
@@ -42,7 +43,12 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     /** The stores that received the catch-up data for which no credit was returned yet. */
     private final List<LogStore> catchUpStores = new ArrayList<>();
 
+    private ClusterImage checkedImage = ClusterImage.EMPTY;
     private int consumedBytes;
+
+    /** Credit that the next message returns. */
+    private int releasedBytes;
+
     private long echoTimeNanos = FollowerMessages.NO_ECHO;
     private long lastReceiveMs;
     private long lastUseMs;
@@ -97,12 +103,22 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         connection.send(message);
     }
 
-    /** Catch-up proceeds only as fast as the disks absorb it beside the live traffic. */
     private int takeCredit() {
         catchUpStores.removeIf(LogStore::hasSpareBandwidth);
-        int creditBytes = catchUpStores.isEmpty() ? consumedBytes : 0;
-        consumedBytes -= creditBytes;
+        releaseCredit();
+        int creditBytes = releasedBytes;
+        releasedBytes = 0;
         return creditBytes;
+    }
+
+    /** Catch-up proceeds only as fast as the disks absorb it beside the live traffic, and as the throttle allows. */
+    private void releaseCredit() {
+        if (catchUpStores.isEmpty()
+                && (target.kind() != SessionKind.THROTTLED
+                        || shard.getFollowerThrottle().tryAcquire(shard, consumedBytes))) {
+            releasedBytes += consumedBytes;
+            consumedBytes = 0;
+        }
     }
 
     private boolean onTick() {
@@ -113,14 +129,24 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         if (!closed && (nowMs - lastReceiveMs > SILENCE_TIMEOUT_MS || nowMs - lastUseMs > UNUSED_TIMEOUT_MS)) {
             connection.close();
             onClosed(CloseCause.FAILED);
-        } else if (!catchUpStores.isEmpty()) {
-            // An unhealthy directory stops its own followers, and must not hold back those of other directories.
-            catchUpStores.removeIf(store -> store.hasSpareBandwidth() || !hasHealthyStream(store));
-            if (catchUpStores.isEmpty()) {
-                scheduleSend(true);
-            }
+        } else if (!closed && target.kind() != SessionKind.LIVE) {
+            continueCatchUp();
         }
         return !closed;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each change of the metadata creates an image.
+    private void continueCatchUp() {
+        if (checkedImage != shard.getImage()) {
+            checkedImage = shard.getImage();
+            List.copyOf(streams.values()).forEach(stream -> stream.getFollower().checkThrottle(target.kind()));
+        }
+        // An unhealthy directory stops its own followers, and must not hold back those of other directories.
+        catchUpStores.removeIf(store -> store.hasSpareBandwidth() || !hasHealthyStream(store));
+        releaseCredit();
+        if (releasedBytes > 0) {
+            scheduleSend(true);
+        }
     }
 
     private boolean hasHealthyStream(LogStore store) {
@@ -151,7 +177,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         InboundStream stream = streams.get(streamId);
         if (stream != null) {
             LogStore store = stream.getReplica().getStore();
-            if (target.kind() == SessionKind.CATCH_UP && length > 0 && !catchUpStores.contains(store)) {
+            if (target.kind() != SessionKind.LIVE && length > 0 && !catchUpStores.contains(store)) {
                 catchUpStores.add(store);
             }
             stream.onData(epoch, highWatermark, source, index, length);

@@ -44,6 +44,10 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private final ArrayDeque<OutboundStream> sendQueue = new ArrayDeque<>();
 
     private long creditBytes;
+
+    /** Credit from the follower that waits for this broker's throttle. */
+    private long withheldCreditBytes;
+
     private long expectedBytes;
     private long acknowledgmentDelayNanos;
     private long lastSendNanos;
@@ -129,6 +133,13 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
         }
     }
 
+    private void releaseCredit() {
+        if (kind != SessionKind.THROTTLED || shard.getLeaderThrottle().tryAcquire(shard, withheldCreditBytes)) {
+            creditBytes += withheldCreditBytes;
+            withheldCreditBytes = 0;
+        }
+    }
+
     private ByteBuf startMessage(int entryBytes) {
         lastSendNanos = getNanos();
         lastSendMs = shard.getTimeMs();
@@ -144,6 +155,10 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
 
     /** The follower answers every message, so the keep-alive detects a half-open connection at both ends. */
     private boolean onTick() {
+        if (!closed && withheldCreditBytes > 0) {
+            releaseCredit();
+            scheduleSend();
+        }
         if (!closed && shard.getTimeMs() - lastReceiveMs > SILENCE_TIMEOUT_MS) {
             connection.close();
             onClosed(CloseCause.FAILED);
@@ -162,7 +177,8 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
 
     @Override
     public void onHeader(long echoedTimeNanos, int grantedBytes) {
-        creditBytes += grantedBytes;
+        withheldCreditBytes += grantedBytes;
+        releaseCredit();
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
             // Clamped, so that one pause of the follower does not raise its timeout by much.

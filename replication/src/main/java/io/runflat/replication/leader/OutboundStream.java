@@ -197,7 +197,7 @@ final class OutboundStream implements BatchSink {
 
     private void continueStream(ReadStatus status) {
         boolean atLogEnd = sentOffset == log.getEndOffset();
-        if (session.getKind() == SessionKind.CATCH_UP && atLogEnd) {
+        if (session.getKind() != SessionKind.LIVE && atLogEnd) {
             close(SessionKind.LIVE);
         } else if (session.getKind() == SessionKind.LIVE && !follower.isRequired() && hasBacklog(status)) {
             CodeProbes.recordHit("replication.moved_to_catch_up");

@@ -5,7 +5,9 @@ import java.util.Locale;
 /** Catch-up has its own connection, so that a backlog never queues ahead of live data. */
 public enum SessionKind {
     LIVE(4 * 1024 * 1024),
-    CATCH_UP(1024 * 1024);
+    CATCH_UP(1024 * 1024),
+    /** Catch-up under an operator's rates. The follower chooses it, and both ends delay its credit. */
+    THROTTLED(512 * 1024);
 
     private final int windowBytes;
 

@@ -3,9 +3,11 @@ package io.runflat.replication.shard;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.client.MetadataListener;
+import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import io.runflat.replication.state.CatchUpThrottle;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.Transport;
@@ -26,9 +28,12 @@ public final class ReplicaManager implements Shards, MetadataListener {
             boolean directoryMissing,
             Transport transport,
             ControllerChannel controller) {
+        CatchUpThrottle leaderThrottle = new CatchUpThrottle(BrokerSetting.LEADER_THROTTLED_RATE);
+        CatchUpThrottle followerThrottle = new CatchUpThrottle(BrokerSetting.FOLLOWER_THROTTLED_RATE);
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
-                    ShardContext context = new ShardContext(brokerId, shardLoops.get(index));
+                    ShardContext context =
+                            new ShardContext(brokerId, shardLoops.get(index), leaderThrottle, followerThrottle);
                     ShardLogs logs = new ShardLogs(context, index, directories, directoryMissing);
                     return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller);
                 })

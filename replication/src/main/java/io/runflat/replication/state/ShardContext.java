@@ -14,13 +14,18 @@ public final class ShardContext {
     private final int brokerId;
     private final EventLoop loop;
     private final Ticker ticker;
+    private final CatchUpThrottle leaderThrottle;
+    private final CatchUpThrottle followerThrottle;
     private final ArrayDeque<ReplicaState> changedReplicas = new ArrayDeque<>();
     private final CoalescedTask notification;
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
     private volatile long leaseExpiryNanos;
 
-    public ShardContext(int brokerId, EventLoop loop) {
+    public ShardContext(
+            int brokerId, EventLoop loop, CatchUpThrottle leaderThrottle, CatchUpThrottle followerThrottle) {
+        this.leaderThrottle = leaderThrottle;
+        this.followerThrottle = followerThrottle;
         this.brokerId = brokerId;
         this.loop = loop;
         this.leaseExpiryNanos = loop.getClock().getMonotonicNanos();
@@ -49,6 +54,14 @@ public final class ShardContext {
 
     public Ticker getTicker() {
         return ticker;
+    }
+
+    public CatchUpThrottle getLeaderThrottle() {
+        return leaderThrottle;
+    }
+
+    public CatchUpThrottle getFollowerThrottle() {
+        return followerThrottle;
     }
 
     /** See {@link Ticker}. */

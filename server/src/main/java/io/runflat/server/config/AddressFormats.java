@@ -4,11 +4,13 @@ import io.runflat.common.Endpoint;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The formats of the settings that name listeners and endpoints. Listener names are case-insensitive. */
-final class AddressFormats {
+public final class AddressFormats {
     private static final int MAX_PORT = 65_535;
     private static final String NAME = "([\\w-]+)";
     /** Groups: a bracketed IPv6 address, any other host, the port. */
@@ -31,6 +33,13 @@ final class AddressFormats {
             ValueFormat.createList("NAME:PROTOCOL", AddressFormats::parseProtocol, Map.Entry::getKey);
 
     private AddressFormats() {}
+
+    /** @throws IllegalArgumentException with the cause unless {@code text} is a value of {@code controller.quorum.voters} */
+    public static SortedMap<Integer, Endpoint> parseVoters(String text) {
+        SortedMap<Integer, Endpoint> voters = new TreeMap<>();
+        VOTERS.parser().apply(text).forEach(voter -> voters.put(voter.getKey(), voter.getValue()));
+        return voters;
+    }
 
     static boolean isWildcardHost(String host) {
         return host.equals("0.0.0.0") || host.matches("[0:]*:[0:]*");

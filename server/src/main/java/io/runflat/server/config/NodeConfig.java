@@ -126,7 +126,7 @@ public final class NodeConfig {
 
     private TopicDefaults createTopicDefaults() {
         SortedMap<String, String> topicSettings = new TreeMap<>();
-        for (TopicSetting setting : TopicSetting.values()) {
+        for (TopicSetting setting : TopicSetting.listWithBrokerDefault()) {
             values.findExplicitText(setting.getBrokerSettingName())
                     .ifPresent(text -> topicSettings.put(setting.getName(), setting.normalizeValue(text)));
         }

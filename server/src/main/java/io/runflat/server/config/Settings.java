@@ -261,7 +261,7 @@ final class Settings {
             "log.roll.hours", BROKER, createIntRange(1, MAX_VALUE), null, "Applies if `log.roll.ms` is not set.");
 
     static {
-        for (TopicSetting setting : TopicSetting.values()) {
+        for (TopicSetting setting : TopicSetting.listWithBrokerDefault()) {
             define(
                     setting.getBrokerSettingName(),
                     BROKER,

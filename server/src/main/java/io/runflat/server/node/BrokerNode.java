@@ -6,23 +6,15 @@ import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.replication.Shards;
 import io.runflat.replication.shard.ReplicaManager;
-import io.runflat.storage.DataDirectories;
 import io.runflat.storage.DataDirectory;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A broker without its Kafka front end: storage, replication, groups and the controller session. Thread-safe. */
 public final class BrokerNode {
     public static final long HANDOVER_TIMEOUT_MS = 10_000;
-
-    private static final Logger LOG = LoggerFactory.getLogger(BrokerNode.class);
 
     private final List<DataDirectory> directories;
     private final BrokerLifecycle lifecycle;
@@ -62,21 +54,9 @@ public final class BrokerNode {
         int loopCount = environment.shardLoops().size();
         Checks.checkState(shardCount == loopCount, "shardCount differs from the loop count", shardCount, loopCount);
         SplittableRandom random = new SplittableRandom(environment.random().nextLong());
-        List<CompletableFuture<Optional<DataDirectory>>> results = new ArrayList<>();
-        for (BrokerEnvironment.Disk disk : environment.disks()) {
-            results.add(openDirectory(disk, environment, random.split()));
-        }
-        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        return DirectoryOpener.openDirectories(environment, random.split())
                 .thenApplyAsync(
-                        _ -> {
-                            List<DataDirectory> directories = results.stream()
-                                    .flatMap(result -> result.resultNow().stream())
-                                    .toList();
-                            if (directories.isEmpty()) {
-                                throw new CompletionException(new IOException("No entry of log.dirs can be opened"));
-                            }
-                            return new BrokerNode(config, environment, directories, random);
-                        },
+                        directories -> new BrokerNode(config, environment, directories, random),
                         environment.controlLoop());
     }
 
@@ -115,28 +95,5 @@ public final class BrokerNode {
 
     public GroupCoordinators getGroupCoordinators() {
         return groupCoordinators;
-    }
-
-    private static CompletableFuture<Optional<DataDirectory>> openDirectory(
-            BrokerEnvironment.Disk disk, BrokerEnvironment environment, SplittableRandom random) {
-        return DataDirectories.open(
-                        disk.path(),
-                        disk.config(),
-                        disk.fileSystem(),
-                        environment.shardLoops(),
-                        disk.loops(),
-                        random,
-                        environment.allocator())
-                .thenApply(Optional::of)
-                .exceptionally(error -> {
-                    if (!(error.getCause() instanceof IOException cause)) {
-                        throw new CompletionException(error.getCause());
-                    }
-                    LOG.error(
-                            "Cannot open data directory {}, so its replicas are offline: {}",
-                            disk.path(),
-                            cause.toString());
-                    return Optional.empty();
-                });
     }
 }

@@ -20,7 +20,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class BrokerProcess extends NodeProcess {
     private static final long HANDOVER_TIMEOUT_MS = BrokerNode.HANDOVER_TIMEOUT_MS + 2_000;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
+    private static final long VOLUME_QUERY_TIMEOUT_MS = 15_000;
 
     private final BrokerNodeConfig nodeConfig;
     private final NettyEventLoop controlLoop = NettyEventLoop.start("control");
@@ -127,8 +130,11 @@ final class BrokerProcess extends NodeProcess {
                 ThreadEventLoop.start(prefix + "wal"),
                 ThreadEventLoop.start(prefix + "background"),
                 List.of(ThreadEventLoop.start(prefix + "read-0"), ThreadEventLoop.start(prefix + "read-1")));
-        return new BrokerEnvironment.Disk(
-                path, config.createStorageConfig(getVolumeBytes(path)), createFileSystem(path), loops);
+        // A hung mount must not block this thread. The volume then gets the sizes of the smallest one.
+        long volumeBytes = CompletableFuture.supplyAsync(() -> getVolumeBytes(path), loops.backgroundLoop())
+                .completeOnTimeout(0L, VOLUME_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
+        return new BrokerEnvironment.Disk(path, config.createStorageConfig(volumeBytes), createFileSystem(path), loops);
     }
 
     /** Before its first metadata the broker would report an empty cluster, so clients must try another one. */

@@ -1,0 +1,45 @@
+package io.runflat.metadata;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of the {@link BrokerSetting}s. Immutable.
+ *
+ * @param valuesByBroker the non-empty maps from setting name to value, by broker ID or {@link #CLUSTER_DEFAULT}
+ */
+public record BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBroker) {
+    public static final int CLUSTER_DEFAULT = -1;
+    public static final long UNLIMITED_RATE = Long.MAX_VALUE;
+    public static final BrokerOverrides EMPTY = new BrokerOverrides(Collections.emptySortedMap());
+
+    /** Returns the values that were set for {@code brokerId} itself. */
+    public Map<String, String> getValues(int brokerId) {
+        return valuesByBroker.getOrDefault(brokerId, Map.of());
+    }
+
+    /** Returns the broker's own value, or else the cluster default. */
+    public @Nullable String findValue(int brokerId, BrokerSetting setting) {
+        String value = getValues(brokerId).get(setting.getName());
+        return value != null ? value : getValues(CLUSTER_DEFAULT).get(setting.getName());
+    }
+
+    public boolean isCordoned(int brokerId) {
+        return findValue(brokerId, BrokerSetting.CORDONED_LOG_DIRS) != null;
+    }
+
+    /** Returns bytes per second, or {@link #UNLIMITED_RATE}. */
+    public long getRate(int brokerId, BrokerSetting setting) {
+        String value = findValue(brokerId, setting);
+        return value == null ? UNLIMITED_RATE : Long.parseLong(value);
+    }
+
+    BrokerOverrides replaceValues(int brokerId, Map<String, String> values) {
+        SortedMap<Integer, Map<String, String>> changed = new TreeMap<>(valuesByBroker);
+        changed.compute(brokerId, (_, _) -> values.isEmpty() ? null : values);
+        return new BrokerOverrides(Collections.unmodifiableSortedMap(changed));
+    }
+}

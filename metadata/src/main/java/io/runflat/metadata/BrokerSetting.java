@@ -1,0 +1,68 @@
+package io.runflat.metadata;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** The broker settings that the controller stores, and that change without a restart. Every other name is refused. */
+public enum BrokerSetting {
+    CORDONED_LOG_DIRS(
+            "cordoned.log.dirs", TopicSetting.Type.LIST, "With the value *, the broker gets no new replicas."),
+    FOLLOWER_THROTTLED_RATE(
+            "follower.replication.throttled.rate",
+            TopicSetting.Type.LONG,
+            "The bytes per second that the broker receives for throttled replicas."),
+    LEADER_THROTTLED_RATE(
+            "leader.replication.throttled.rate",
+            TopicSetting.Type.LONG,
+            "The bytes per second that the broker sends to throttled replicas."),
+    REASSIGNMENT_THROTTLED_RATE(
+            "reassignment.throttled.rate",
+            TopicSetting.Type.LONG,
+            "Throttles every replica that a reassignment adds, and limits both of the other rates.");
+
+    public static final String ALL_DIRECTORIES = "*";
+
+    private final String settingName;
+    private final TopicSetting.Type type;
+    private final String documentation;
+
+    BrokerSetting(String settingName, TopicSetting.Type type, String documentation) {
+        this.settingName = settingName;
+        this.type = type;
+        this.documentation = documentation;
+    }
+
+    /** @throws IllegalArgumentException with a message for the user if the setting is not dynamic */
+    public static BrokerSetting getByName(String settingName) {
+        List<String> names = Arrays.stream(values()).map(BrokerSetting::getName).toList();
+        if (!names.contains(settingName)) {
+            throw new IllegalArgumentException("Broker setting " + settingName
+                    + " cannot change while the broker runs; dynamic settings: " + names);
+        }
+        return values()[names.indexOf(settingName)];
+    }
+
+    public String getName() {
+        return settingName;
+    }
+
+    public TopicSetting.Type getType() {
+        return type;
+    }
+
+    public String getDocumentation() {
+        return documentation;
+    }
+
+    /**
+     * Returns the canonical form of {@code value}.
+     *
+     * @throws IllegalArgumentException with a message for the user if the value is invalid or not supported
+     */
+    public String normalizeValue(String value) {
+        TopicSetting.Validator validator = this == CORDONED_LOG_DIRS
+                ? TopicSetting.requireChoice("single directories cannot be cordoned", ALL_DIRECTORIES)
+                : TopicSetting.requireRange(1, Long.MAX_VALUE);
+        return validator.parseValue(settingName, value.strip());
+    }
+}
