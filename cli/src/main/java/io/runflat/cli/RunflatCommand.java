@@ -1,8 +1,11 @@
 package io.runflat.cli;
 
 import io.runflat.bench.command.BenchCommand;
-import io.runflat.bench.command.ClusterCommand;
 import io.runflat.bench.command.DemoCommand;
+import io.runflat.cli.operator.BrokerCommand;
+import io.runflat.cli.operator.ClusterCommand;
+import io.runflat.cli.operator.LogCommand;
+import io.runflat.cli.operator.PartitionCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +23,9 @@ import picocli.CommandLine.IVersionProvider;
             DemoCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
+            BrokerCommand.class,
+            PartitionCommand.class,
+            LogCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class
         })

@@ -33,7 +33,13 @@ public final class ReassignmentPlanner {
     /** A rack conflict outweighs any number of replicas that are not peers. */
     private static final int RACK_PENALTY = 1 << 8;
 
-    public record Move(PartitionId partitionId, String topic, List<Integer> replicas, List<Integer> targetReplicas) {}
+    public record Move(PartitionId partitionId, String topic, List<Integer> replicas, List<Integer> targetReplicas) {
+        public List<Integer> getAddedReplicas() {
+            return targetReplicas.stream()
+                    .filter(brokerId -> !replicas.contains(brokerId))
+                    .toList();
+        }
+    }
 
     private static final class Node {
         private final int brokerId;

@@ -3,7 +3,7 @@ package io.runflat.bench.command;
 import picocli.CommandLine.Option;
 
 /** {@code --help} without picocli's {@code --version}, which only the top-level command has. */
-final class HelpOption {
+public final class HelpOption {
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,

@@ -17,12 +17,22 @@ public interface FileSystem {
     enum OpenMode {
         /** Page cache I/O without alignment rules. Creates a missing file. */
         BUFFERED,
+        /** Read-only page cache I/O without alignment rules. */
+        BUFFERED_READ,
         /** Read-only, O_DIRECT. */
         DIRECT_READ,
         /** O_DIRECT: writes are durable after {@link FileHandle#sync}. Creates a missing file. */
         DIRECT_WRITE,
         /** O_DIRECT and O_DSYNC: a write is durable when it returns. Creates a missing file. */
-        DIRECT_SYNC_WRITE
+        DIRECT_SYNC_WRITE;
+
+        public boolean isReadOnly() {
+            return this == BUFFERED_READ || this == DIRECT_READ;
+        }
+
+        public boolean isDirect() {
+            return this != BUFFERED && this != BUFFERED_READ;
+        }
     }
 
     FileHandle openFile(Path file, OpenMode mode) throws IOException;

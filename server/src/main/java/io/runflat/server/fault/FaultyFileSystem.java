@@ -11,7 +11,7 @@ import java.util.List;
 record FaultyFileSystem(FileSystem delegate, FaultyDisk disk) implements FileSystem {
     @Override
     public FileHandle openFile(Path file, OpenMode mode) throws IOException {
-        if (mode != OpenMode.DIRECT_READ && !delegate.exists(file)) {
+        if (!mode.isReadOnly() && !delegate.exists(file)) {
             disk.admitWrite(0, true);
         } else {
             disk.admitRead();

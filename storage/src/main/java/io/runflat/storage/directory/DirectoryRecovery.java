@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +48,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class DirectoryRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);
+
+    record Replay(
+            Identity identity,
+            @Nullable CheckpointSummary summary,
+            WalRecovery wal,
+            boolean isIdentityIntact,
+            boolean isCheckpointIntact,
+            boolean isWalIntact) {}
 
     private final DirectoryContext context;
     private final FileSystem fileSystem;
@@ -115,7 +124,8 @@ public final class DirectoryRecovery {
         }
     }
 
-    private DataDirectory recoverLockedDirectory(FileHandle lock) throws IOException {
+    /** Loads the checkpoint and the WAL. It writes only if they exceed the memory budget. */
+    Replay replayDirectory() throws IOException {
         Identity storedIdentity = Identity.readIdentity(context);
         CheckpointReader checkpoint = new CheckpointReader(context, replayer);
         checkpoint.restoreLogs();
@@ -131,18 +141,34 @@ public final class DirectoryRecovery {
                 && wal.replayEntries(summary.replayStart(), replayer::replayEntry)
                 && !wal.hasLostFile()
                 && wal.getFileCount() >= identity.walFileCount();
+        return new Replay(identity, summary, wal, storedIdentity != null, checkpoint.isIntact(), walIntact);
+    }
+
+    Collection<LogState> getLogs() {
+        return replayer.getLogs();
+    }
+
+    SegmentReader createSegmentReader() {
+        return new SegmentReader(context, budget, ioLoops.readLoops());
+    }
+
+    private DataDirectory recoverLockedDirectory(FileHandle lock) throws IOException {
+        Replay replay = replayDirectory();
+        Identity identity = replay.identity();
+        CheckpointSummary summary = replay.summary();
+        WalRecovery wal = replay.wal();
         highestLogId = Math.max(replayer.getHighestLogId(), summary == null ? 0 : summary.highestLogId());
         metadataVersion = Math.max(wal.getMetadataVersion(), summary == null ? 0 : summary.metadataVersion());
 
-        if (summary == null || storedIdentity == null || !checkpoint.isIntact() || !walIntact) {
-            if (storedIdentity != null || summary != null || wal.getFileCount() > 0) {
+        if (summary == null || !replay.isIdentityIntact() || !replay.isCheckpointIntact() || !replay.isWalIntact()) {
+            if (replay.isIdentityIntact() || summary != null || wal.getFileCount() > 0) {
                 CodeProbes.recordHit("storage.synced_data_lost");
                 LOGGER.warn(
                         "Data directory {} is damaged and gets a new ID; intact: identity {}, checkpoint {}, WAL {}",
                         context.path(),
-                        storedIdentity != null,
-                        checkpoint.isIntact(),
-                        walIntact);
+                        replay.isIdentityIntact(),
+                        replay.isCheckpointIntact(),
+                        replay.isWalIntact());
             }
             // The ID changes first, because the new checkpoint erases the evidence of the loss.
             identity = identity.withDirectoryId(DirectoryId.generate(random)).withWalFileCount(wal.getFileCount());
@@ -207,7 +233,7 @@ public final class DirectoryRecovery {
                 walFiles,
                 segmentFiles,
                 segmentWriter,
-                new SegmentReader(context, budget, ioLoops.readLoops()),
+                createSegmentReader(),
                 new AtomicLong(highestLogId));
         List<ShardLogStore> stores = new ArrayList<>();
         for (int shard = 0; shard < shardLoops.size(); shard++) {

@@ -35,7 +35,7 @@ public final class LocalFileSystem implements FileSystem {
     @Override
     public FileHandle openFile(Path file, OpenMode mode) throws IOException {
         Set<OpenOption> options = new HashSet<>(List.of(StandardOpenOption.READ));
-        if (mode != OpenMode.DIRECT_READ) {
+        if (!mode.isReadOnly()) {
             options.add(StandardOpenOption.WRITE);
             options.add(StandardOpenOption.CREATE);
         }
@@ -43,7 +43,7 @@ public final class LocalFileSystem implements FileSystem {
             options.add(StandardOpenOption.DSYNC);
         }
         try {
-            FileChannel direct = mode == OpenMode.BUFFERED ? null : tryOpenDirect(file, options);
+            FileChannel direct = mode.isDirect() ? tryOpenDirect(file, options) : null;
             return new LocalFileHandle(direct != null ? direct : FileChannel.open(file, options), direct != null);
         } catch (IOException e) {
             throw translateError(e);

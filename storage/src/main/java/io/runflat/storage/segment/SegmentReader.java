@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.BatchVisitor;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.MonitoredLoop;
@@ -55,6 +56,31 @@ public final class SegmentReader {
             }
             callback.accept(result);
         });
+    }
+
+    /**
+     * Verifies the batches from the one that contains {@code fromOffset}, on the calling thread and without pacing. Only
+     * for a directory that is not in use. Returns false if the visitor has ended the scan.
+     */
+    public boolean scanSegment(Segment segment, EpochHistory epochs, long fromOffset, BatchVisitor visitor)
+            throws IOException {
+        int readBytes = context.config().segments().ioBytes();
+        try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, readBuffers.getFirst(), readBytes)) {
+            scanner.seekToLastEntry(entry -> entry.offset() <= fromOffset);
+            while (!scanner.isAtEnd()) {
+                if (!scanner.nextBatch(true) || !scanner.loadBatch()) {
+                    IndexEntry end = scanner.findEndOfCorruption();
+                    if (end.offset() > fromOffset) {
+                        visitor.visitCorruptRange(scanner.getNextOffset(), end.offset());
+                    }
+                    scanner.seekTo(end.offset(), end.position());
+                } else if (scanner.getNextOffset() > fromOffset
+                        && !visitor.visitBatch(scanner.getWindow(), scanner.getBatchIndex())) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     private ReadBuffer findLeastBusyBuffer() {

@@ -111,7 +111,7 @@ final class SimulatedFileHandle implements FileHandle {
 
     private void dropUnsyncedData() {
         file.persistRandomSubset(fileSystem.getRandom(), 0.5, fileSystem.getDurabilityListener());
-        if (mode != OpenMode.BUFFERED) {
+        if (mode.isDirect()) {
             long allocatedBytes = file.getAllocatedBytes();
             file.revertToDurableState();
             fileSystem.addUsedBytes(file.getAllocatedBytes() - allocatedBytes);
@@ -126,14 +126,14 @@ final class SimulatedFileHandle implements FileHandle {
 
     private void checkWritable() throws ClosedChannelException {
         checkOpen();
-        if (mode == OpenMode.DIRECT_READ) {
+        if (mode.isReadOnly()) {
             throw new NonWritableChannelException();
         }
     }
 
     /** Unchecked, so that the caller cannot mistake its own bug for a failed disk. */
     private void checkAlignment(long position, int length) {
-        if (position < 0 || (mode != OpenMode.BUFFERED && (position % BLOCK_SIZE != 0 || length % BLOCK_SIZE != 0))) {
+        if (position < 0 || (mode.isDirect() && (position % BLOCK_SIZE != 0 || length % BLOCK_SIZE != 0))) {
             throw new IllegalArgumentException(
                     "Invalid " + mode + " access to " + path + ": position " + position + ", length " + length);
         }

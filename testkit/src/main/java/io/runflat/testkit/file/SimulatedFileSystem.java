@@ -41,7 +41,7 @@ public final class SimulatedFileSystem implements FileSystem {
     @Override
     public FileHandle openFile(Path file, OpenMode mode) throws IOException {
         faults.checkOperation(Operation.READ, file.toString());
-        if (tree.findInode(file) == null && mode != OpenMode.DIRECT_READ) {
+        if (tree.findInode(file) == null && !mode.isReadOnly()) {
             faults.checkOperation(Operation.METADATA, file.toString());
             tree.applyOperation(tree.createChange(file, new FileInode()));
         }

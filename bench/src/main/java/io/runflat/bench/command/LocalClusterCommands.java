@@ -4,39 +4,57 @@ import io.runflat.bench.BenchException;
 import io.runflat.bench.cluster.ClusterLayout;
 import io.runflat.bench.cluster.ClusterOptions;
 import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code runflat cluster}: a local cluster that outlives the command. */
-@Command(
-        name = "cluster",
-        description = "Start, inspect or stop a cluster on this machine.",
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {ClusterCommand.Start.class, ClusterCommand.Status.class, ClusterCommand.Stop.class})
-public final class ClusterCommand {
-    @Mixin
-    HelpOption help;
+/** The subcommands of {@code runflat cluster} for a local cluster that outlives the command. */
+public final class LocalClusterCommands {
+    private LocalClusterCommands() {}
 
-    static final class DirectoryOption {
+    /** {@code pid} is null unless the process runs. */
+    public record NodeState(
+            String name,
+            String address,
+            String state,
+            @Nullable Long pid) {
+        public boolean isServing() {
+            return state.equals("serving");
+        }
+
+        @Override
+        public String toString() {
+            return "  %-16s %-16s %-9s %s"
+                    .formatted(name, address, state, pid == null ? "" : "PID " + pid)
+                    .stripTrailing();
+        }
+    }
+
+    public static final class DirectoryOption {
         @Option(
                 names = "--dir",
                 paramLabel = "D",
                 defaultValue = "${sys:user.home}/.runflat/cluster",
-                description = "Directory of the nodes' configuration, logs and data (default: ${DEFAULT-VALUE}).")
+                description =
+                        "Directory of a local cluster's configuration, logs and data (default: ${DEFAULT-VALUE}).")
         Path directory;
 
-        LocalCluster openExistingCluster() {
-            ClusterLayout layout = ClusterLayout.loadLayout(directory)
+        public ClusterLayout loadExistingLayout() {
+            return ClusterLayout.loadLayout(directory)
                     .orElseThrow(() -> new BenchException("There is no cluster in " + directory
                             + ". Start one with 'runflat cluster start', or name its directory with --dir"));
+        }
+
+        public LocalCluster openExistingCluster() {
+            ClusterLayout layout = loadExistingLayout();
             return LocalCluster.openCluster(new ClusterOptions(directory)
                     .setBrokerCount(layout.brokerCount())
                     .setControllerCount(layout.controllerCount())
@@ -47,7 +65,7 @@ public final class ClusterCommand {
     @Command(
             name = "start",
             description = "Start the nodes that are not running, keeping their data. Prints the bootstrap list last.")
-    static final class Start extends ConsoleCommand {
+    public static final class Start extends ConsoleCommand {
         private static final int DEFAULT_NODE_COUNT = 3;
         private static final int DEFAULT_BASE_PORT = 9092;
 
@@ -91,28 +109,14 @@ public final class ClusterCommand {
             LocalCluster cluster = LocalCluster.openCluster(options);
             out.println("Starting the cluster in " + cluster.getDirectory());
             cluster.startAllNodes();
-            printNodes(cluster, out);
+            describeNodes(cluster).forEach(out::println);
             out.println(cluster.getBootstrapServers());
             return ExitCode.OK;
         }
     }
 
-    @Command(name = "status", description = "Show each node's state. The exit code is 1 unless all are serving.")
-    static final class Status extends ConsoleCommand {
-        @Mixin
-        DirectoryOption directoryOption;
-
-        @Override
-        int runCommand(PrintWriter out) {
-            LocalCluster cluster = directoryOption.openExistingCluster();
-            boolean areServing = printNodes(cluster, out);
-            out.println(cluster.getBootstrapServers());
-            return areServing ? ExitCode.OK : ExitCode.SOFTWARE;
-        }
-    }
-
     @Command(name = "stop", description = "Stop the nodes gracefully and keep their data.")
-    static final class Stop extends ConsoleCommand {
+    public static final class Stop extends ConsoleCommand {
         @Mixin
         DirectoryOption directoryOption;
 
@@ -127,18 +131,14 @@ public final class ClusterCommand {
         }
     }
 
-    /** Returns whether every node is serving. */
-    private static boolean printNodes(LocalCluster cluster, PrintWriter out) {
-        boolean areServing = true;
-        for (Node node : cluster.getNodes()) {
-            String state = describeState(cluster, node.id());
-            String process = cluster.isRunning(node.id()) ? "PID " + cluster.getPid(node.id()) : "";
-            out.println("  %-16s %-16s %-9s %s"
-                    .formatted(node.getName(), node.getAddress(), state, process)
-                    .stripTrailing());
-            areServing &= state.equals("serving");
-        }
-        return areServing;
+    public static List<NodeState> describeNodes(LocalCluster cluster) {
+        return cluster.getNodes().stream()
+                .map(node -> new NodeState(
+                        node.getName(),
+                        node.getAddress(),
+                        describeState(cluster, node.id()),
+                        cluster.isRunning(node.id()) ? cluster.getPid(node.id()) : null))
+                .toList();
     }
 
     private static String describeState(LocalCluster cluster, int nodeId) {

@@ -1,0 +1,162 @@
+package io.runflat.cli.operator;
+
+import io.runflat.bench.command.HelpOption;
+import io.runflat.cli.operator.ClusterSession.ClusterState;
+import io.runflat.controller.ReassignmentPlanner;
+import io.runflat.controller.ReassignmentPlanner.Move;
+import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.ClusterImage;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code runflat broker}. */
+@Command(
+        name = "broker",
+        description = "Prepare a broker for a restart, or remove it from the cluster.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            BrokerCommand.CheckRestart.class,
+            BrokerCommand.Drain.class,
+            BrokerCommand.Uncordon.class,
+            BrokerCommand.Unregister.class
+        })
+public final class BrokerCommand {
+    private static final String ID_DESCRIPTION = "The broker's node.id.";
+
+    @Mixin
+    HelpOption help;
+
+    @Command(
+            name = "check-restart",
+            description =
+                    "Check that every partition keeps min.insync.replicas healthy replicas while this broker is down.",
+            exitCodeListHeading = OperatorCommand.EXIT_CODE_HEADING,
+            exitCodeList = {
+                "0:Safe",
+                OperatorCommand.FAILURE_DESCRIPTION,
+                OperatorCommand.USAGE_DESCRIPTION,
+                "3:Not safe"
+            })
+    static final class CheckRestart extends OperatorCommand {
+        @Mixin
+        ConnectionOptions connection;
+
+        @Mixin
+        WaitOption waitOption;
+
+        @Parameters(paramLabel = "ID", description = ID_DESCRIPTION)
+        int brokerId;
+
+        record Result(int brokerId, boolean safe, List<NamedPartition.Summary> blockingPartitions) {
+            String describeSafety() {
+                return safe
+                        ? "Broker " + brokerId + " can restart"
+                        : "Broker " + brokerId + " must not restart: " + blockingPartitions.size()
+                                + " partitions depend on it";
+            }
+        }
+
+        @Override
+        int runCommand() throws IOException, InterruptedException {
+            try (ClusterSession session = connection.openSession()) {
+                Result result = waitOption.waitForResult(
+                        () -> checkRestart(session.readState().image()),
+                        Result::safe,
+                        Result::describeSafety,
+                        this::printProgress);
+                printResult(result, output -> {
+                    output.println(result.describeSafety());
+                    printItems(output, result.blockingPartitions());
+                });
+                return result.safe() ? ExitCode.OK : NEGATIVE_EXIT_CODE;
+            }
+        }
+
+        private Result checkRestart(ClusterImage image) {
+            ClusterSession.requireBroker(image, brokerId);
+            List<NamedPartition.Summary> blocking = NamedPartition.listPartitions(image).stream()
+                    .filter(partition -> partition.dependsOnBroker(image, brokerId))
+                    .map(partition -> partition.createSummary(image))
+                    .toList();
+            return new Result(brokerId, blocking.isEmpty(), blocking);
+        }
+    }
+
+    @Command(
+            name = "drain",
+            description =
+                    "Cordon a broker, so that it gets no new replicas, and move its replicas to others. Safe to interrupt and repeat.")
+    static final class Drain extends MoveCommand {
+        @Parameters(paramLabel = "ID", description = ID_DESCRIPTION)
+        int brokerId;
+
+        @Override
+        List<Move> planMoves(ClusterState state) {
+            ClusterSession.requireBroker(state.image(), brokerId);
+            return ReassignmentPlanner.planDrain(state.image(), state.quorum().placementWidth(), brokerId);
+        }
+
+        @Override
+        void prepareCluster(ClusterSession session) {
+            session.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, BrokerSetting.ALL_DIRECTORIES);
+        }
+
+        @Override
+        boolean isUnfinished(NamedPartition partition) {
+            return partition.info().replicas().contains(brokerId);
+        }
+    }
+
+    @Command(
+            name = "uncordon",
+            description = "Let a drained broker get replicas again; 'cluster rebalance' then moves some to it.")
+    static final class Uncordon extends OperatorCommand {
+        @Mixin
+        ConnectionOptions connection;
+
+        @Parameters(paramLabel = "ID", description = ID_DESCRIPTION)
+        int brokerId;
+
+        @Override
+        int runCommand() throws IOException {
+            try (ClusterSession session = connection.openSession()) {
+                ClusterSession.requireBroker(session.readState().image(), brokerId);
+                session.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, null);
+            }
+            printResult(
+                    Map.of("uncordonedBrokerId", brokerId),
+                    output -> output.println("Broker " + brokerId + " accepts new replicas"));
+            return ExitCode.OK;
+        }
+    }
+
+    @Command(name = "unregister", description = "Remove a drained and stopped broker from the metadata.")
+    static final class Unregister extends OperatorCommand {
+        @Mixin
+        ConnectionOptions connection;
+
+        @Parameters(paramLabel = "ID", description = ID_DESCRIPTION)
+        int brokerId;
+
+        @Override
+        int runCommand() throws IOException {
+            try (ClusterSession session = connection.openSession()) {
+                BrokerInfo broker =
+                        ClusterSession.requireBroker(session.readState().image(), brokerId);
+                ClusterSession.requireSuccess(
+                        "unregister", session.sendRequest(new UnregisterBrokerRequest(brokerId, broker.epoch())));
+            }
+            printResult(
+                    Map.of("unregisteredBrokerId", brokerId),
+                    output -> output.println("Broker " + brokerId + " is unregistered"));
+            return ExitCode.OK;
+        }
+    }
+}

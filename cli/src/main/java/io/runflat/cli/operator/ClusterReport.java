@@ -1,0 +1,186 @@
+package io.runflat.cli.operator;
+
+import static io.runflat.cli.operator.OperatorCommand.printItems;
+import static io.runflat.cli.operator.OperatorCommand.printTable;
+
+import io.runflat.cli.operator.ClusterSession.Controller;
+import io.runflat.cli.operator.NamedPartition.Summary;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerOverrides;
+import io.runflat.metadata.ClusterImage;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The result of {@code cluster status}. The components are its JSON fields. */
+record ClusterReport(
+        String clusterId,
+        Health health,
+        long metadataVersion,
+        List<Controller> controllers,
+        List<Broker> brokers,
+        Map<String, String> defaultBrokerSettings,
+        int topicCount,
+        int partitionCount,
+        List<Summary> offlinePartitions,
+        List<Summary> belowMinIsrPartitions,
+        List<Summary> underReplicatedPartitions,
+        List<Summary> reassigningPartitions) {
+
+    enum Health {
+        HEALTHY,
+        /** Redundancy is reduced: a node, a directory or a replica is not working. */
+        DEGRADED,
+        /** A partition refuses writes. */
+        UNAVAILABLE
+    }
+
+    record Directory(String id, DirectoryHealth health) {}
+
+    /** {@code state} is serving, stopping or fenced. A fenced broker's directories are as it last reported them. */
+    record Broker(
+            int id,
+            @Nullable String rack,
+            String address,
+            String state,
+            boolean cordoned,
+            long replicaCount,
+            long leaderCount,
+            List<Directory> directories,
+            Map<String, String> settings) {
+
+        /** A drained broker may be stopped. */
+        boolean isHealthy() {
+            return (cordoned && replicaCount == 0)
+                    || (state.equals("serving")
+                            && directories.stream()
+                                    .allMatch(directory -> directory.health() == DirectoryHealth.HEALTHY));
+        }
+    }
+
+    static ClusterReport createReport(String clusterId, ClusterImage image, List<Controller> controllers) {
+        List<NamedPartition> partitions = NamedPartition.listPartitions(image);
+        List<Broker> brokers = image.brokers().values().stream()
+                .map(broker -> describeBroker(image, broker, partitions))
+                .toList();
+        List<Summary> offline = selectPartitions(image, partitions, NamedPartition::isOffline);
+        List<Summary> belowMinIsr = selectPartitions(
+                image, partitions, partition -> !partition.isOffline() && partition.isBelowMinIsr(image));
+        List<Summary> underReplicated = selectPartitions(
+                image, partitions, partition -> !partition.isBelowMinIsr(image) && partition.isUnderReplicated(image));
+        boolean isRedundant = underReplicated.isEmpty()
+                && brokers.stream().allMatch(Broker::isHealthy)
+                && controllers.stream().allMatch(Controller::isHealthy);
+        Health health = isRedundant ? Health.HEALTHY : Health.DEGRADED;
+        return new ClusterReport(
+                clusterId,
+                offline.isEmpty() && belowMinIsr.isEmpty() ? health : Health.UNAVAILABLE,
+                image.version(),
+                controllers,
+                brokers,
+                image.overrides().getValues(BrokerOverrides.CLUSTER_DEFAULT),
+                image.topics().size(),
+                partitions.size(),
+                offline,
+                belowMinIsr,
+                underReplicated,
+                selectPartitions(image, partitions, NamedPartition::isReassigning));
+    }
+
+    String describeHealth() {
+        return "%s: %d of %d controllers, %d of %d brokers; %d partitions: %d offline, %d below min.insync.replicas, %d under-replicated, %d reassigning"
+                .formatted(
+                        health,
+                        controllers.stream().filter(Controller::isHealthy).count(),
+                        controllers.size(),
+                        brokers.stream().filter(Broker::isHealthy).count(),
+                        brokers.size(),
+                        partitionCount,
+                        offlinePartitions.size(),
+                        belowMinIsrPartitions.size(),
+                        underReplicatedPartitions.size(),
+                        reassigningPartitions.size());
+    }
+
+    void printText(PrintWriter output) {
+        output.println("Cluster " + clusterId + " is " + describeHealth());
+        output.println();
+        printTable(
+                output,
+                List.of("CONTROLLER", "ADDRESS", "STATE", "METADATA VERSION"),
+                controllers.stream()
+                        .map(controller -> List.of(
+                                controller.id(),
+                                controller.address(),
+                                controller.state(),
+                                Objects.toString(controller.metadataVersion(), "-")))
+                        .toList());
+        output.println();
+        printTable(
+                output,
+                List.of("BROKER", "ADDRESS", "RACK", "STATE", "REPLICAS", "LEADERS", "DIRECTORIES", "DYNAMIC SETTINGS"),
+                brokers.stream().map(ClusterReport::createRow).toList());
+        if (!defaultBrokerSettings.isEmpty()) {
+            output.println("Dynamic settings of all brokers: " + defaultBrokerSettings);
+        }
+        printPartitions(output, "Offline", offlinePartitions);
+        printPartitions(output, "Below min.insync.replicas", belowMinIsrPartitions);
+        printPartitions(output, "Under-replicated", underReplicatedPartitions);
+        printPartitions(output, "Reassigning", reassigningPartitions);
+    }
+
+    private static List<?> createRow(Broker broker) {
+        return List.of(
+                broker.id(),
+                broker.address(),
+                Objects.toString(broker.rack(), "-"),
+                broker.state(),
+                broker.replicaCount(),
+                broker.leaderCount(),
+                broker.directories().stream()
+                        .map(directory -> directory.health().name().toLowerCase(Locale.ROOT))
+                        .collect(Collectors.joining(",")),
+                broker.settings().isEmpty() ? "-" : broker.settings());
+    }
+
+    private static void printPartitions(PrintWriter output, String title, List<Summary> partitions) {
+        if (!partitions.isEmpty()) {
+            output.printf("%n%s:%n", title);
+            printItems(output, partitions);
+        }
+    }
+
+    private static List<Summary> selectPartitions(
+            ClusterImage image, List<NamedPartition> partitions, Predicate<NamedPartition> condition) {
+        return partitions.stream()
+                .filter(condition)
+                .map(partition -> partition.createSummary(image))
+                .toList();
+    }
+
+    private static Broker describeBroker(ClusterImage image, BrokerInfo broker, List<NamedPartition> partitions) {
+        String unfencedState = broker.shuttingDown() ? "stopping" : "serving";
+        return new Broker(
+                broker.id(),
+                broker.rack(),
+                broker.internalEndpoint().toString(),
+                broker.fenced() ? "fenced" : unfencedState,
+                image.overrides().isCordoned(broker.id()),
+                partitions.stream()
+                        .filter(partition -> partition.info().replicas().contains(broker.id()))
+                        .count(),
+                partitions.stream()
+                        .filter(partition -> partition.info().leader() == broker.id())
+                        .count(),
+                broker.directories().stream()
+                        .map(directory -> new Directory(directory.id().toString(), directory.health()))
+                        .toList(),
+                image.overrides().getValues(broker.id()));
+    }
+}

@@ -1,0 +1,157 @@
+package io.runflat.cli.operator;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.runflat.bench.Waits;
+import io.runflat.common.Endpoint;
+import io.runflat.controller.client.ClusterObserver;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.transport.netty.NettyEventLoop;
+import io.runflat.transport.netty.NettyTransport;
+import io.runflat.transport.tls.InternalSecurity;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A command's blocking connection to the controllers. */
+final class ClusterSession implements AutoCloseable {
+    private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(2);
+
+    /** {@code image} includes every change that was committed when the controller answered. */
+    record ClusterState(ClusterImage image, DescribeQuorumRequest.Response quorum) {}
+
+    /** {@code state} is active, standby, outdated or unreachable. */
+    record Controller(
+            int id, String address, String state, @Nullable Long metadataVersion) {
+        boolean isHealthy() {
+            return state.equals("active") || state.equals("standby");
+        }
+    }
+
+    private final String clusterId;
+    private final SortedMap<Integer, Endpoint> voters;
+    private final Duration timeout;
+    private final NettyEventLoop loop = NettyEventLoop.start("command");
+    private final ClusterObserver observer;
+
+    ClusterSession(String clusterId, SortedMap<Integer, Endpoint> voters, InternalSecurity security, Duration timeout) {
+        this.clusterId = clusterId;
+        this.voters = voters;
+        this.timeout = timeout;
+        observer = new ClusterObserver(voters, loop, new NettyTransport(clusterId, ByteBufAllocator.DEFAULT, security));
+        observer.getClient().start();
+    }
+
+    static BrokerInfo requireBroker(ClusterImage image, int brokerId) {
+        BrokerInfo broker = image.brokers().get(brokerId);
+        if (broker == null) {
+            throw new CommandException("Broker " + brokerId + " is not registered; the brokers are "
+                    + image.brokers().keySet());
+        }
+        return broker;
+    }
+
+    static void requireSuccess(String operation, Outcome outcome) {
+        if (!outcome.isSuccess()) {
+            throw new CommandException("Cannot " + operation + ": " + describeOutcome(outcome));
+        }
+    }
+
+    static String describeOutcome(Outcome outcome) {
+        return outcome.error() == ControllerError.TIMED_OUT
+                ? "the controller did not answer in time; the request may still take effect"
+                : Objects.requireNonNullElse(outcome.message(), outcome.error().name());
+    }
+
+    String getClusterId() {
+        return clusterId;
+    }
+
+    ClusterState readState() {
+        var quorum = sendIdempotentRequest(new DescribeQuorumRequest(), DescribeQuorumRequest.Response::error);
+        if (quorum.error() != ControllerError.NONE) {
+            throw new CommandException("No controller of cluster " + clusterId + " was active within "
+                    + timeout.toMillis() + " ms: "
+                    + String.join(
+                            ", ",
+                            describeControllers(voters).stream()
+                                    .map(controller -> controller.address() + " is " + controller.state())
+                                    .toList()));
+        }
+        if (!Waits.waitUntil(timeout, () -> observer.getImage().version() >= quorum.metadataVersion())) {
+            throw new CommandException("Metadata version " + quorum.metadataVersion() + " did not arrive in time");
+        }
+        return new ClusterState(observer.getImage(), quorum);
+    }
+
+    /** Also lists, as unreachable, a member of the quorum that the command was not given. */
+    List<Controller> readControllers(ClusterState state) {
+        Waits.waitUntil(
+                STANDBY_TIMEOUT, () -> voters.keySet().stream().allMatch(id -> observer.findStatus(id) != null));
+        return describeControllers(new TreeMap<>(state.quorum().voters()));
+    }
+
+    /** Deletes the setting if {@code value} is null. */
+    void alterBrokerSetting(int brokerId, BrokerSetting setting, @Nullable String value) {
+        Change change = new Change(setting.getName(), value == null ? Operation.DELETE : Operation.SET, value);
+        var request = new AlterBrokerConfigsRequest(
+                List.of(new AlterBrokerConfigsRequest.Broker(brokerId, List.of(change), false)), false);
+        Outcome.Response response = sendIdempotentRequest(
+                request, result -> result.outcomes().getFirst().error());
+        requireSuccess("change " + setting.getName(), response.outcomes().getFirst());
+    }
+
+    <R> R sendRequest(ControllerRequest<R> request) {
+        CompletableFuture<R> response = new CompletableFuture<>();
+        observer.getClient().send(request, timeout.toMillis(), loop, response::complete);
+        return response.join();
+    }
+
+    /** A controller failover ends a request early with {@code TIMED_OUT}, so it is repeated until the timeout. */
+    private <R> R sendIdempotentRequest(ControllerRequest<R> request, Function<R, ControllerError> getError) {
+        long startNanos = System.nanoTime();
+        R response;
+        do {
+            response = sendRequest(request);
+        } while (getError.apply(response) == ControllerError.TIMED_OUT
+                && System.nanoTime() - startNanos < timeout.toNanos());
+        return response;
+    }
+
+    private List<Controller> describeControllers(Map<Integer, Endpoint> controllers) {
+        return controllers.entrySet().stream()
+                .map(voter -> {
+                    ControllerStatus status = observer.findStatus(voter.getKey());
+                    return new Controller(
+                            voter.getKey(),
+                            voter.getValue().toString(),
+                            status == null
+                                    ? "unreachable"
+                                    : status.role().name().toLowerCase(Locale.ROOT),
+                            status == null ? null : status.metadataVersion());
+                })
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        observer.getClient().close();
+        loop.close();
+    }
+}

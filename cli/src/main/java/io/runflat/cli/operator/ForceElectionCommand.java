@@ -1,0 +1,190 @@
+package io.runflat.cli.operator;
+
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "force-election",
+        description = "Show what offline partitions would lose with the best replica that is running, and after"
+                + " confirmation elect that replica.",
+        exitCodeListHeading = OperatorCommand.EXIT_CODE_HEADING,
+        exitCodeList = {
+            "0:Elected, no partition is offline, or a dry run",
+            OperatorCommand.FAILURE_DESCRIPTION,
+            OperatorCommand.USAGE_DESCRIPTION,
+            "3:Not confirmed; nothing changed",
+            "4:A selected partition is still offline"
+        })
+final class ForceElectionCommand extends OperatorCommand {
+    @Mixin
+    ConnectionOptions connection;
+
+    @ArgGroup(multiplicity = "1")
+    Selection selection = new Selection();
+
+    @Option(names = "--dry-run", description = "Show what may be lost and change nothing.")
+    boolean isDryRun;
+
+    @Option(names = "--yes", description = "Accept the loss without a prompt.")
+    boolean isConfirmed;
+
+    static final class Selection {
+        @Option(names = "--all", required = true, description = "Every offline partition.")
+        boolean isAll;
+
+        @ArgGroup(exclusive = false)
+        TopicSelection topic = new TopicSelection();
+    }
+
+    static final class TopicSelection {
+        @Option(
+                names = "--topic",
+                required = true,
+                paramLabel = "NAME",
+                description = "The offline partitions of this topic.")
+        String name = "";
+
+        @Option(names = "--partition", paramLabel = "INDEX", description = "Only this partition.")
+        Optional<Integer> index = Optional.empty();
+    }
+
+    /** {@code leader} is -1 if the partition stays offline. */
+    record Election(
+            String topic,
+            int partition,
+            int leader,
+            boolean mayLoseRecords,
+            String message,
+            List<ReplicaPosition> replicas) {
+        List<String> describeLines() {
+            List<String> lines = new ArrayList<>(List.of(topic + "-" + partition + ": " + message));
+            for (ReplicaPosition replica : replicas) {
+                String copy = replica.intact() ? ", intact" : ", but its disk lost data or was replaced";
+                lines.add("  broker " + replica.brokerId() + ": "
+                        + (replica.position() == null
+                                ? "not available; if it returns, it discards what the new leader lacks"
+                                : "ends at " + replica.position() + copy));
+            }
+            return lines;
+        }
+    }
+
+    record Result(boolean applied, List<Election> elections) {}
+
+    @Override
+    int runCommand() throws IOException {
+        try (ClusterSession session = connection.openSession()) {
+            List<NamedPartition> partitions =
+                    selectOfflinePartitions(session.readState().image());
+            List<Election> preview = sendElections(session, partitions, true);
+            if (isDryRun || preview.stream().noneMatch(ForceElectionCommand::hasLeader)) {
+                printElections(new Result(false, preview));
+                return isDryRun || preview.isEmpty() ? ExitCode.OK : INCOMPLETE_EXIT_CODE;
+            }
+            preview.forEach(election -> election.describeLines().forEach(this::printProgress));
+            if (!isConfirmed && !readConfirmation(preview)) {
+                printResult(new Result(false, preview), output -> output.println("Not confirmed; nothing changed."));
+                return NEGATIVE_EXIT_CODE;
+            }
+            if (!sendElections(session, partitions, true).equals(preview)) {
+                throw new CommandException(
+                        "The replicas have changed since the preview, so nothing was elected; run the command again");
+            }
+            // A partition without a candidate in the preview is left alone, since no loss was shown for it.
+            List<NamedPartition> confirmed = IntStream.range(0, preview.size())
+                    .filter(index -> hasLeader(preview.get(index)))
+                    .mapToObj(partitions::get)
+                    .toList();
+            List<Election> elections = new ArrayList<>(sendElections(session, confirmed, false));
+            preview.stream().filter(election -> !hasLeader(election)).forEach(elections::add);
+            printElections(new Result(true, elections));
+            return elections.stream().allMatch(ForceElectionCommand::hasLeader) ? ExitCode.OK : INCOMPLETE_EXIT_CODE;
+        }
+    }
+
+    private static boolean hasLeader(Election election) {
+        return election.leader() != PartitionInfo.NO_BROKER;
+    }
+
+    private List<NamedPartition> selectOfflinePartitions(ClusterImage image) {
+        TopicSelection topic = selection.topic;
+        List<NamedPartition> selected = NamedPartition.listPartitions(image).stream()
+                .filter(partition -> selection.isAll || partition.topic().equals(topic.name))
+                .filter(partition -> topic.index.isEmpty()
+                        || topic.index.get() == partition.id().index())
+                .toList();
+        if (selected.isEmpty() && !selection.isAll) {
+            throw new CommandException(
+                    topic.index
+                                    .map(index -> "Partition " + topic.name + "-" + index)
+                                    .orElse("Topic " + topic.name) + " does not exist");
+        }
+        return selected.stream().filter(NamedPartition::isOffline).toList();
+    }
+
+    private static List<Election> sendElections(
+            ClusterSession session, List<NamedPartition> partitions, boolean dryRun) {
+        List<ElectLeadersRequest.Target> targets = partitions.stream()
+                .map(partition -> new ElectLeadersRequest.Target(
+                        partition.id(), partition.info().leaderEpoch()))
+                .toList();
+        List<ElectLeadersRequest.Result> results = session.sendRequest(
+                        new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, targets, dryRun))
+                .results();
+        List<Election> elections = new ArrayList<>();
+        for (int index = 0; index < partitions.size(); index++) {
+            ElectLeadersRequest.Result result = results.get(index);
+            if (result.outcome().error() == ControllerError.TIMED_OUT) {
+                ClusterSession.requireSuccess(dryRun ? "preview the election" : "elect", result.outcome());
+            }
+            elections.add(new Election(
+                    partitions.get(index).topic(),
+                    partitions.get(index).id().index(),
+                    result.leader(),
+                    result.mayLoseRecords(),
+                    ClusterSession.describeOutcome(result.outcome()),
+                    result.replicas()));
+        }
+        return elections;
+    }
+
+    private boolean readConfirmation(List<Election> preview) throws IOException {
+        printProgress(preview.stream().filter(Election::mayLoseRecords).count() + " of " + preview.size()
+                + " partitions may lose acknowledged records for good. Starting the unavailable brokers avoids that."
+                + " Type yes to elect:");
+        String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+        return answer != null && answer.strip().equals("yes");
+    }
+
+    private void printElections(Result result) {
+        printResult(result, output -> {
+            for (Election election : result.elections()) {
+                if (result.applied() && hasLeader(election)) {
+                    output.println(
+                            election.topic() + "-" + election.partition() + ": broker " + election.leader() + " leads");
+                } else {
+                    election.describeLines().forEach(output::println);
+                }
+            }
+            if (!result.applied()) {
+                output.println(result.elections().isEmpty() ? "No selected partition is offline." : "Nothing changed.");
+            }
+        });
+    }
+}

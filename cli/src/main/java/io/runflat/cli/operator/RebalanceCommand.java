@@ -1,0 +1,26 @@
+package io.runflat.cli.operator;
+
+import io.runflat.cli.operator.ClusterSession.ClusterState;
+import io.runflat.controller.ReassignmentPlanner;
+import io.runflat.controller.ReassignmentPlanner.Move;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "rebalance",
+        description =
+                "Even out the replicas and preferred leaders over the brokers and racks. Safe to interrupt and repeat.")
+final class RebalanceCommand extends MoveCommand {
+    @Override
+    List<Move> planMoves(ClusterState state) {
+        return ReassignmentPlanner.planRebalance(state.image(), state.quorum().placementWidth());
+    }
+
+    @Override
+    void prepareCluster(ClusterSession session) {}
+
+    @Override
+    boolean isUnfinished(NamedPartition partition) {
+        return partition.isReassigning();
+    }
+}

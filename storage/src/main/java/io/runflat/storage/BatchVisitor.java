@@ -1,0 +1,12 @@
+package io.runflat.storage;
+
+import io.netty.buffer.ByteBuf;
+
+/** Receives the batches and the corrupt ranges of a log in offset order. */
+public interface BatchVisitor {
+    /** The verified batch at {@code index} is valid only during the call. Returns whether to continue. */
+    boolean visitBatch(ByteBuf buffer, int index);
+
+    /** {@code endOffset} is exclusive. */
+    void visitCorruptRange(long startOffset, long endOffset);
+}
