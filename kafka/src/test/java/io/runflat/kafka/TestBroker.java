@@ -15,6 +15,7 @@ import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
