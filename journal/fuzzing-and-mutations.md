@@ -29,11 +29,13 @@ block with its own bytes, which puts the real structure into the corpus. Checksu
 | A snapshot with wrong counts or producer state halts the follower (9 stack traces in 45 s) | A faulty peer | `FollowerFuzzTest` | Decoded into temporary tables first |
 | A WAL entry or checkpointed batch declares more than the heap | A wrong file with a correct checksum | `DataDirectoryFuzzTest` | The buffer grows with the data; the batch is checked |
 | A segment's index interval or end position, or the WAL cursor, halts the broker after the directory has opened | The same | `DataDirectoryFuzzTest` | Refused at open; the index is bounded by its file |
+| A wrong end index of the shared WAL files makes recovery probe file names for over 30 s | The same | `DataDirectoryFuzzTest`, input 11 after that format was added | The range is bounded |
 
 The two that a client can trigger were not found by Jazzer: one input of 4 KiB on a heap of 256 MiB shows neither. They need
 concurrency and a small heap, and came from reading where a declared size becomes an allocation.
 
-One report was the target's fault: a heartbeat that claims newer metadata makes the controller stop serving. That is the
+Two reports were the targets' fault. A subscription in another follower's name displaces that follower, as the protocol
+intends. And a heartbeat that claims newer metadata makes the controller stop serving. That is the
 defence against controllers restored from old disks, so the target now skips such heartbeats. It does mean that one wrong
 broker can stop all control decisions.
 

@@ -70,8 +70,10 @@ class LeaderFuzzTest extends FuzzTest {
             cluster.scheduler.runForMs(10);
         }
 
+        // A subscription in the name of broker 2 displaces that follower for the rest of the leader epoch.
+        cluster.network.resetConnections(cluster.getBroker(3).endpoint, 1);
         cluster.getBroker(3).fenced = true;
-        cluster.publish();
+        cluster.elect(1, List.of(1, 2));
         cluster.commitValues(4);
         assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L);
     }

@@ -1,5 +1,6 @@
 package io.runflat.storage.wal;
 
+import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 
 import io.runflat.common.CodeProbes;
@@ -22,6 +23,9 @@ import java.util.Map;
  */
 public final class WalRecovery {
     private static final long DAMAGED_FIRST_BLOCK = -1;
+
+    /** Far above the number that can be live or spare at once. */
+    private static final int MAX_SHARED_FILE_COUNT = 1 << 16;
 
     private final DirectoryContext context;
     private final long salt;
@@ -57,6 +61,11 @@ public final class WalRecovery {
 
     /** Adds the shared files that are live or spare. Older ones are never listed or opened. */
     public void loadSharedFiles(int firstIndex, int endIndex) throws IOException {
+        checkFormat(
+                firstIndex >= 0 && endIndex >= 0 && endIndex - firstIndex <= MAX_SHARED_FILE_COUNT,
+                "Invalid index range of the shared WAL files",
+                firstIndex,
+                endIndex);
         sharedEndIndex = endIndex;
         for (int index = firstIndex; index < endIndex; index++) {
             try (FileHandle handle = openFile(new WalFile(index, 0, true))) {
