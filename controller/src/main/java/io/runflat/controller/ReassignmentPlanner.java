@@ -88,13 +88,22 @@ public final class ReassignmentPlanner {
                         new PartitionId(topic.id(), index), topic.name(), replicas, new ArrayList<>(replicas)));
             }
         }
-        // Every topic then contributes to the moves in proportion to its partition count.
-        Collections.shuffle(partitions, new Random(image.formationId()));
+        // Every topic then contributes to the moves in proportion to its partition count, and each broker gives up
+        // different partitions.
+        Random random = new Random(image.formationId());
+        Collections.shuffle(partitions, random);
+        Map<Integer, List<Move>> partitionsByBroker = new TreeMap<>();
         for (Move partition : partitions) {
             partition.replicas().stream()
                     .filter(nodes::containsKey)
-                    .forEach(brokerId -> getNode(brokerId).partitions.add(partition));
+                    .forEach(brokerId -> partitionsByBroker
+                            .computeIfAbsent(brokerId, _ -> new ArrayList<>())
+                            .add(partition));
         }
+        partitionsByBroker.forEach((brokerId, brokerPartitions) -> {
+            Collections.shuffle(brokerPartitions, random);
+            getNode(brokerId).partitions.addAll(brokerPartitions);
+        });
     }
 
     /** Returns the replicas that the partition has once any reassignment in progress is complete. */
@@ -209,12 +218,39 @@ public final class ReassignmentPlanner {
                 int changed = computePenalty(partition, source.brokerId, destination.brokerId);
                 if (changed / RACK_PENALTY <= current / RACK_PENALTY && (!keepsPeers || changed % RACK_PENALTY == 0)) {
                     moveReplica(partition, source.brokerId, destination);
+                    if (changed % RACK_PENALTY > 0) {
+                        moveOtherReplicas(partition, destination);
+                    }
                     return true;
                 }
             }
             source.partitions.add(partition);
         }
         return false;
+    }
+
+    /** Follows a replica that has left its peers with the other replicas, as far as that also improves the balance. */
+    private void moveOtherReplicas(Move partition, Node first) {
+        List<Integer> movedIds = new ArrayList<>(List.of(first.brokerId));
+        Move moved = new Move(partition.partitionId(), partition.topic(), partition.replicas(), movedIds);
+        for (int sourceId : List.copyOf(partition.targetReplicas())) {
+            Node source = nodes.get(sourceId);
+            if (source == null || movedIds.contains(sourceId)) {
+                continue;
+            }
+            int conflictCount = computePenalty(partition, sourceId, sourceId) / RACK_PENALTY;
+            nodes.values().stream()
+                    .filter(node -> node.getReplicaCount() + 2 <= source.getReplicaCount()
+                            && !partition.targetReplicas().contains(node.brokerId)
+                            && computePenalty(moved, sourceId, node.brokerId) == 0
+                            && computePenalty(partition, sourceId, node.brokerId) / RACK_PENALTY <= conflictCount)
+                    .min(Comparator.comparingInt(Node::getReplicaCount))
+                    .ifPresent(destination -> {
+                        source.partitions.remove(partition);
+                        moveReplica(partition, sourceId, destination);
+                        movedIds.add(destination.brokerId);
+                    });
+        }
     }
 
     private static void moveReplica(Move partition, int sourceId, Node destination) {
