@@ -36,7 +36,7 @@ final class ClusterSession implements AutoCloseable {
     /** {@code image} includes every change that was committed when the controller answered. */
     record ClusterState(ClusterImage image, DescribeQuorumRequest.Response quorum) {}
 
-    /** {@code state} is active, standby, outdated or unreachable. */
+    /** {@code state} is active, standby, catching-up, outdated or unreachable. */
     record Controller(
             int id, String address, String state, @Nullable Long metadataVersion) {
         boolean isHealthy() {
@@ -90,9 +90,10 @@ final class ClusterSession implements AutoCloseable {
                     + timeout.toMillis() + " ms: "
                     + String.join(
                             ", ",
-                            describeControllers(voters).stream()
+                            describeControllers(voters, 0).stream()
                                     .map(controller -> controller.address() + " is " + controller.state())
-                                    .toList()));
+                                    .toList())
+                    + ". A controller is also unreachable if its cluster.id or TLS settings differ");
         }
         if (!Waits.waitUntil(timeout, () -> observer.getImage().version() >= quorum.metadataVersion())) {
             throw new CommandException("Metadata version " + quorum.metadataVersion() + " did not arrive in time");
@@ -102,9 +103,11 @@ final class ClusterSession implements AutoCloseable {
 
     /** Also lists, as unreachable, a member of the quorum that the command was not given. */
     List<Controller> readControllers(ClusterState state) {
+        long version = state.quorum().metadataVersion();
         Waits.waitUntil(
-                STANDBY_TIMEOUT, () -> voters.keySet().stream().allMatch(id -> observer.findStatus(id) != null));
-        return describeControllers(new TreeMap<>(state.quorum().voters()));
+                STANDBY_TIMEOUT,
+                () -> describeControllers(voters, version).stream().allMatch(Controller::isHealthy));
+        return describeControllers(new TreeMap<>(state.quorum().voters()), version);
     }
 
     /** Deletes the setting if {@code value} is null. */
@@ -134,19 +137,27 @@ final class ClusterSession implements AutoCloseable {
         return response;
     }
 
-    private List<Controller> describeControllers(Map<Integer, Endpoint> controllers) {
+    private List<Controller> describeControllers(Map<Integer, Endpoint> controllers, long committedVersion) {
         return controllers.entrySet().stream()
                 .map(voter -> {
                     ControllerStatus status = observer.findStatus(voter.getKey());
                     return new Controller(
                             voter.getKey(),
                             voter.getValue().toString(),
-                            status == null
-                                    ? "unreachable"
-                                    : status.role().name().toLowerCase(Locale.ROOT),
+                            describeState(status, committedVersion),
                             status == null ? null : status.metadataVersion());
                 })
                 .toList();
+    }
+
+    /** A controller with an empty or old disk is connected before it may vote. */
+    private static String describeState(@Nullable ControllerStatus status, long committedVersion) {
+        if (status == null) {
+            return "unreachable";
+        }
+        return status.metadataVersion() < committedVersion
+                ? "catching-up"
+                : status.role().name().toLowerCase(Locale.ROOT);
     }
 
     @Override

@@ -42,9 +42,8 @@ final class ShardLogs {
                 .or(() -> directories.stream()
                         .filter(candidate -> candidate.getId().equals(recordedId))
                         .findFirst())
-                .or(() -> directoryMissing && !recordedId.equals(DirectoryId.NONE)
-                        ? Optional.empty()
-                        : chooseDirectory(partitionId))
+                .or(() ->
+                        directoryMissing && !recordedId.equals(DirectoryId.NONE) ? Optional.empty() : chooseDirectory())
                 .orElse(null);
         if (directory == null) {
             LOG.warn(
@@ -77,13 +76,11 @@ final class ShardLogs {
                         .getEndPosition()));
     }
 
-    private Optional<DataDirectory> chooseDirectory(PartitionId partitionId) {
-        List<DataDirectory> usable = directories.stream()
+    /** The fewest logs win, so a replaced disk gets back about as many as it had. */
+    private Optional<DataDirectory> chooseDirectory() {
+        return directories.stream()
                 .filter(directory -> directory.getHealth() != DirectoryHealth.FAILED)
-                .toList();
-        return usable.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        usable.get(Math.floorMod(partitionId.topicId().low() + partitionId.index(), usable.size())));
+                .min(Comparator.comparingInt(
+                        directory -> directory.getLogStore(shardIndex).getLogs().size()));
     }
 }
