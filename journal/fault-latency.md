@@ -28,6 +28,18 @@ A broker paused for 3 s, before it had recovered from the `kill -9` of another, 
 it followed; on the busy machine at 25,000 messages/s that gap was 627 ms, against a goal of 500. A topic was created 916 ms
 after the active controller's disk stalled. No broker exceeded 1,650 MiB of anonymous memory.
 
+## Cases that the design does not hide
+
+On the busy machine at 20,000 messages/s, with no violation and no failed send:
+
+| Fault | Maximum, ms | Broker memory, MiB | Leader changes per partition |
+|---|---|---|---|
+| Two of three disks stall for 5 s | 6,062 | 907 | Up to 2, and 1 afterwards |
+| All disks throttled to half the stored rate for 10 s | 9,437 | 1,316 | Up to 2, and 1 afterwards |
+
+Those handovers gain nothing, because the target's disk is just as slow and is only reported later. A replay with 4 KiB fetches
+ran at 36 MiB/s with a tail p99 of 72 ms, against 28 ms outside it (10,000 messages/s); Kafka was not run beside it.
+
 ## What changed
 
 **Return of leadership.** 100 leaderships at once on a JVM that had just restarted gave seconds with a p99 of 387 to 561 ms
