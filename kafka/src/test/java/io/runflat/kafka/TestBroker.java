@@ -12,6 +12,8 @@ import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.BrokerInfo;
@@ -89,8 +91,10 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
                 MEMORY_BYTES,
                 new TreeMap<>(Map.of("num.partitions", new KafkaServerConfig.BrokerSetting("1", true))),
                 security);
+        // Without coordinators, a group request that is not refused fails.
+        List<ApiFamily> groupApis = security.authorizationEnabled() ? List.of(new GroupApis(null, this)) : List.of();
         server = new KafkaServer(
-                config, this, this, List.of(), List.of(), decompressionLoop, process.createLoop("sasl"), sessionMemory);
+                config, this, this, List.of(), groupApis, decompressionLoop, process.createLoop("sasl"), sessionMemory);
     }
 
     TestClient connectClient() {

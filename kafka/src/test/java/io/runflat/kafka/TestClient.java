@@ -65,12 +65,16 @@ final class TestClient {
         return receiveResponse(responseType);
     }
 
-    <R extends ApiMessage> R receiveResponse(Class<R> responseType) {
+    byte[] receiveFrame() {
         scheduler.runUntil(() -> hasResponse() || !channel.isOpen(), RESPONSE_TIMEOUT_MS);
         assertThat(hasResponse()).as("response before the connection closed").isTrue();
         byte[] payload = new byte[received.readInt()];
         received.readBytes(payload).discardReadBytes();
-        ByteBuffer frame = ByteBuffer.wrap(payload);
+        return payload;
+    }
+
+    <R extends ApiMessage> R receiveResponse(Class<R> responseType) {
+        ByteBuffer frame = ByteBuffer.wrap(receiveFrame());
         RequestHeaderData request = expectedResponses.remove();
         ApiKeys key = ApiKeys.forId(request.requestApiKey());
         ResponseHeader header = ResponseHeader.parse(frame, key.responseHeaderVersion(request.requestApiVersion()));

@@ -1,0 +1,97 @@
+package io.runflat.kafka;
+
+import static io.runflat.kafka.TestBatches.createBatch;
+import static io.runflat.kafka.TestRequests.createFetch;
+import static io.runflat.kafka.TestRequests.createPosition;
+import static io.runflat.kafka.TestRequests.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.QuotaKey;
+import io.runflat.metadata.security.QuotaKey.Match;
+import io.runflat.metadata.security.QuotaKey.Selector;
+import io.runflat.metadata.security.SecurityState;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class QuotaTest {
+    private static final int BYTES_PER_SECOND = 100_000;
+
+    @AutoClose
+    private final TestBroker broker = new TestBroker();
+
+    private final TopicInfo topic = broker.createTopic("events", 1);
+    private final SecurityState state = new SecurityState();
+
+    @Test
+    void mutesAProducerThatIgnoresTheThrottleTime() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient client = broker.connectClient();
+
+        assertThat(produceBytes(client, 3 * BYTES_PER_SECOND)).isBetween(2_000, 2_010);
+
+        client.sendRequest(new ApiVersionsRequestData(), 0);
+        assertThat(client.hasResponseWithin(1_900)).isFalse();
+        assertThat(client.hasResponseWithin(200)).isTrue();
+    }
+
+    @Test
+    void connectionsOfAUserShareTheQuota() {
+        setQuota(Match.EXACT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        assertThat(produceBytes(broker.connectClient(), BYTES_PER_SECOND * 9 / 10))
+                .isZero();
+        assertThat(produceBytes(broker.connectClient(), BYTES_PER_SECOND)).isBetween(800, 910);
+    }
+
+    @Test
+    void moreSpecificQuotaAppliesToAnOpenConnection() {
+        setQuota(Match.OMITTED, Match.EXACT, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient client = broker.connectClient();
+        assertThat(produceBytes(client, 2 * BYTES_PER_SECOND)).isPositive();
+
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, 10 * BYTES_PER_SECOND);
+        broker.scheduler.runForMs(1_100);
+        assertThat(produceBytes(client, 2 * BYTES_PER_SECOND)).isZero();
+    }
+
+    @Test
+    void consumerReceivesItsRateAfterOneBurst() {
+        setQuota(Match.OMITTED, Match.DEFAULT, QuotaKey.Type.CONSUMER_BYTE_RATE, BYTES_PER_SECOND);
+        IntStream.range(0, 100)
+                .forEach(_ -> broker.getPartition(topic, 0).addBatch(createBatch(BYTES_PER_SECOND / 10)));
+        TestClient client = broker.connectClient();
+        long startMs = broker.process.getMonotonicMs();
+
+        int throttleTimeMs = 0;
+        for (long offset = 0; offset < 100; ) {
+            FetchResponseData response =
+                    client.callApi(createFetch(topic, createPosition(0, offset)), 12, FetchResponseData.class);
+            offset += TestRequests.listOffsets(
+                            TestRequests.listPartitions(response).getFirst())
+                    .size();
+            throttleTimeMs = response.throttleTimeMs();
+            assertThat(throttleTimeMs).isLessThanOrEqualTo(1_000);
+        }
+
+        assertThat(broker.process.getMonotonicMs() - startMs + throttleTimeMs).isBetween(9_000L, 9_200L);
+    }
+
+    private void setQuota(Match userMatch, Match clientMatch, QuotaKey.Type type, long bytesPerSecond) {
+        state.setQuota(
+                new QuotaKey(Selector.create(userMatch, "ANONYMOUS"), Selector.create(clientMatch, ""), type),
+                bytesPerSecond);
+        broker.securityImage = state.createImage();
+    }
+
+    /** Returns the throttle time. */
+    private int produceBytes(TestClient client, int byteCount) {
+        client.sendRequest(createProduce(topic, createBatch(byteCount)), 12);
+        broker.scheduler.runForMs(10);
+        broker.getPartition(topic, 0).commitBatches();
+        return client.receiveResponse(ProduceResponseData.class).throttleTimeMs();
+    }
+}

@@ -1,0 +1,169 @@
+package io.runflat.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.kafka.security.ScramKeys;
+import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.metadata.security.ScramCredential;
+import io.runflat.metadata.security.ScramMechanism;
+import io.runflat.metadata.security.SecurityState;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SaslTest {
+    private static final SecurityConfig.Limits LIMITS = SecurityConfig.Limits.DEFAULTS;
+    private static final MetadataRequestData METADATA = new MetadataRequestData().setTopics(null);
+
+    @AutoClose
+    private final TestBroker broker = new TestBroker(new SecurityConfig(
+            Map.of("EXTERNAL", new SecurityConfig.Listener(List.of("PLAIN", "SCRAM-SHA-256"), null)),
+            true,
+            Set.of("User:admin"),
+            false,
+            new SecurityConfig.BootstrapUser("admin", "initial"),
+            LIMITS));
+
+    private final TestClient client = broker.connectClient();
+
+    @Test
+    void servesARequestThatIsPipelinedBehindTheLogin() {
+        broker.createTopic("events", 1);
+        client.sendRequest(new SaslHandshakeRequestData().setMechanism("PLAIN"), 1);
+        client.sendRequest(createToken("\0admin\0initial"), 2);
+        client.sendRequest(METADATA, 12);
+
+        assertThat(client.receiveResponse(SaslHandshakeResponseData.class).errorCode())
+                .isZero();
+        assertThat(client.receiveResponse(SaslAuthenticateResponseData.class).errorCode())
+                .isZero();
+        assertThat(client.receiveResponse(MetadataResponseData.class).topics()).hasSize(1);
+        assertThat(client.isClosedWithin(2L * LIMITS.authenticationTimeoutMs())).isFalse();
+    }
+
+    @Test
+    void acceptsRawTokensAfterHandshakeVersionZero() {
+        client.callApi(new SaslHandshakeRequestData().setMechanism("PLAIN"), 0, SaslHandshakeResponseData.class);
+        byte[] token = "\0admin\0initial".getBytes(UTF_8);
+        client.sendBytes(ByteBuffer.allocate(Integer.BYTES + token.length)
+                .putInt(token.length)
+                .put(token)
+                .array());
+
+        assertThat(client.receiveFrame()).isEmpty();
+        assertThat(client.callApi(METADATA, 12, MetadataResponseData.class).brokers())
+                .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\0admin\0wrong", "\0nobody\0initial", "other\0admin\0initial", "\0admin\0", "admin", ""})
+    void refusesAnInvalidLoginAfterADelayAndCloses(String token) {
+        selectMechanism(client, "PLAIN");
+        client.sendRequest(createToken(token), 2);
+        client.sendWithoutResponse(METADATA, 12);
+
+        assertThat(client.hasResponseWithin(LIMITS.failureDelayMs() - 5)).isFalse();
+        assertThat(client.receiveResponse(SaslAuthenticateResponseData.class).errorCode())
+                .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+        assertThat(client.isClosedWithin(10)).isTrue();
+        assertThat(client.hasResponseWithin(10)).isFalse();
+    }
+
+    @Test
+    void storedCredentialReplacesTheBootstrapPassword() {
+        storeCredential("admin");
+        selectMechanism(client, "PLAIN");
+        assertThat(client.callApi(createToken("\0admin\0initial"), 2, SaslAuthenticateResponseData.class)
+                        .errorCode())
+                .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+    }
+
+    @Test
+    void challengeOfAnUnknownUserIsStableAndLikeARealOne() {
+        storeCredential("alice");
+        assertThat(requestScramParameters("nobody"))
+                .isEqualTo(requestScramParameters("nobody"))
+                .isNotEqualTo(requestScramParameters("somebody"))
+                .endsWith(",i=8192");
+    }
+
+    @Test
+    void closesOnAnotherRequestBeforeAuthentication() {
+        assertThat(client.callApi(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class)
+                        .errorCode())
+                .isZero();
+        selectMechanism(client, "SCRAM-SHA-256");
+        client.sendWithoutResponse(METADATA, 12);
+        assertThat(client.isClosedWithin(10)).isTrue();
+        assertThat(client.hasResponseWithin(10)).isFalse();
+    }
+
+    @Test
+    void listsTheMechanismsWhenRefusingOne() {
+        SaslHandshakeResponseData response = selectMechanism(client, "GSSAPI");
+        assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_SASL_MECHANISM.code());
+        assertThat(response.mechanisms()).containsExactly("PLAIN", "SCRAM-SHA-256");
+        assertThat(client.isClosedWithin(10)).isTrue();
+    }
+
+    @Test
+    void refusesSaslOnAListenerWithoutIt() {
+        assertThat(selectMechanism(broker.connectClient("INTERNAL"), "PLAIN").errorCode())
+                .isEqualTo(Errors.ILLEGAL_SASL_STATE.code());
+    }
+
+    @Test
+    void limitsTheSizeAndTheTimeBeforeAuthentication() {
+        TestClient oversized = broker.connectClient();
+        oversized.sendBytes(ByteBuffer.allocate(Integer.BYTES)
+                .putInt(LIMITS.maxUnauthenticatedRequestBytes() + 1)
+                .array());
+        assertThat(oversized.isClosedWithin(10)).isTrue();
+
+        assertThat(client.isClosedWithin(LIMITS.authenticationTimeoutMs() - 100))
+                .isFalse();
+        assertThat(client.isClosedWithin(200)).isTrue();
+    }
+
+    private void storeCredential(String user) {
+        SecurityState state = new SecurityState();
+        state.setCredential(
+                new ScramCredential.Key(user, ScramMechanism.SHA_256),
+                ScramKeys.createCredential(ScramMechanism.SHA_256, 8192, new byte[26], new byte[32]));
+        broker.securityImage = state.createImage();
+    }
+
+    private String requestScramParameters(String user) {
+        TestClient other = broker.connectClient();
+        selectMechanism(other, "SCRAM-SHA-256");
+        String challenge = new String(
+                other.callApi(createToken("n,,n=" + user + ",r=nonce"), 2, SaslAuthenticateResponseData.class)
+                        .authBytes(),
+                UTF_8);
+        return challenge.substring(challenge.indexOf(",s="));
+    }
+
+    private static SaslHandshakeResponseData selectMechanism(TestClient client, String mechanism) {
+        return client.callApi(
+                new SaslHandshakeRequestData().setMechanism(mechanism), 1, SaslHandshakeResponseData.class);
+    }
+
+    private static SaslAuthenticateRequestData createToken(String token) {
+        return new SaslAuthenticateRequestData().setAuthBytes(token.getBytes(UTF_8));
+    }
+}
