@@ -32,7 +32,4 @@ virtual machine at a load average of 16.
 
 That is ten times what a broker replicates at peak, so the transport was not tuned further.
 
-## Open
-
-TLS would be a handler before `HandshakeDecoder` and `FrameDecoder`. The decoder already accepts buffers that it did not
-supply, but it must then stop installing its receive allocator, and the move between loops must be tested with it.
+TLS is a handler before `HandshakeDecoder` and `FrameDecoder`; see [tls.md](tls.md).

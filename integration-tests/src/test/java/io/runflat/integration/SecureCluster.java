@@ -1,10 +1,18 @@
 package io.runflat.integration;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.runflat.bench.cluster.ClusterLayout;
 import io.runflat.bench.cluster.ClusterOptions;
 import io.runflat.bench.cluster.LocalCluster;
 import io.runflat.bench.cluster.Node;
+import io.runflat.common.Endpoint;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.netty.NettyEventLoop;
+import io.runflat.transport.netty.NettyTransport;
+import io.runflat.transport.tls.InternalSecurity;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -14,6 +22,7 @@ import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -114,6 +123,34 @@ final class SecureCluster implements AutoCloseable {
             settings.put("ssl.keystore.location", writePemKeyStore(commonName).toString());
         }
         return settings;
+    }
+
+    boolean isInternalRpcAccepted(String commonName, Endpoint endpoint, String serviceName) throws Exception {
+        Map<String, String> settings = new HashMap<>();
+        createCertificateSettings(commonName).forEach((key, value) -> settings.put(key, value.toString()));
+        String clusterId =
+                ClusterLayout.loadLayout(cluster.getDirectory()).orElseThrow().clusterId();
+        NettyTransport transport =
+                new NettyTransport(clusterId, ByteBufAllocator.DEFAULT, InternalSecurity.loadClientSettings(settings));
+        CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+        try (NettyEventLoop loop =
+                NettyEventLoop.start("internal-client", (_, error) -> accepted.completeExceptionally(error))) {
+            loop.execute(() -> transport.connect(endpoint, serviceName, loop, new ConnectionListener() {
+                @Override
+                public void onConnected() {
+                    accepted.complete(true);
+                }
+
+                @Override
+                public void onMessage(ByteBuf message) {}
+
+                @Override
+                public void onClosed(CloseCause cause) {
+                    accepted.complete(false);
+                }
+            }));
+            return accepted.get();
+        }
     }
 
     /** Runs one of Kafka's tools as the administrator. */

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.bench.Waits;
 import io.runflat.bench.cluster.Node;
+import io.runflat.common.Endpoint;
+import io.runflat.controller.protocol.ControllerServices;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,7 @@ import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -247,16 +251,54 @@ class SecurityIT {
         }
     }
 
-    @Test
-    void certificateIsTheIdentityAndItsAbsenceGrantsNothing() throws Exception {
-        createUserAndTopic("routing", AclOperation.DESCRIBE);
-        try (Admin named = Admin.create(secure.createCertificateSettings("routing"));
+    /** The client's later connections to a broker may resume the first one's TLS session. */
+    @ParameterizedTest
+    @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+    void certificateIsTheIdentityAndItsAbsenceGrantsNothing(String protocol) throws Exception {
+        String name = "routing-" + protocol;
+        createUserAndTopic(name, AclOperation.DESCRIBE);
+        Map<String, Object> settings = secure.createCertificateSettings(name);
+        settings.put("ssl.enabled.protocols", protocol);
+        try (Admin named = Admin.create(settings);
                 Admin anonymous = Admin.create(secure.createCertificateSettings(null))) {
-            assertThat(named.listTopics().names().get()).containsExactly("routing");
+            assertThat(named.listTopics().names().get()).containsExactly(name);
+            for (int brokerId : secure.cluster.getBrokerIds()) {
+                assertFailures(
+                        ClusterAuthorizationException.class,
+                        named.describeLogDirs(List.of(brokerId)).allDescriptions());
+            }
+            assertThat(named.listOffsets(Map.of(new TopicPartition(name, 0), OffsetSpec.latest()))
+                            .all()
+                            .get())
+                    .hasSize(1);
             assertThat(anonymous.listTopics().names().get()).isEmpty();
             assertFailures(
                     ClusterAuthorizationException.class,
                     anonymous.describeAcls(AclBindingFilter.ANY).values());
+        }
+    }
+
+    @Test
+    void authenticatedClientCannotUseInternalRpc() throws Exception {
+        Endpoint controller = new Endpoint(
+                Node.HOST,
+                secure.cluster
+                        .getNode(secure.cluster.getControllerIds().getFirst())
+                        .port());
+        Endpoint broker = new Endpoint(Node.HOST, secure.cluster.getNode(1).internalPort());
+        Endpoint clientListener =
+                new Endpoint(Node.HOST, secure.cluster.getNode(1).port());
+        assertThat(secure.isInternalRpcAccepted("node", controller, ControllerServices.REQUESTS))
+                .isTrue();
+        assertThat(secure.isInternalRpcAccepted("node", broker, ControllerServices.PROBES))
+                .isTrue();
+        assertThat(secure.isInternalRpcAccepted("node", clientListener, ControllerServices.PROBES))
+                .isFalse();
+        for (String commonName : Arrays.asList("billing", null)) {
+            assertThat(secure.isInternalRpcAccepted(commonName, controller, ControllerServices.REQUESTS))
+                    .isFalse();
+            assertThat(secure.isInternalRpcAccepted(commonName, broker, ControllerServices.PROBES))
+                    .isFalse();
         }
     }
 

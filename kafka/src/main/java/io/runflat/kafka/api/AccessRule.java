@@ -8,6 +8,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 
 /** Who may call an API. {@link ApiRegistry} accepts no handler without one. */
 public sealed interface AccessRule<Q extends ApiMessage> {
@@ -52,15 +53,23 @@ public sealed interface AccessRule<Q extends ApiMessage> {
                 handler.handleRequest(request, context);
                 return;
             }
-            // The codec knows where each version of each response carries an error.
-            short version = context.getVersion();
-            context.sendResponse(AbstractRequest.parseRequest(
-                            ApiKeys.forId(request.apiKey()),
-                            version,
-                            MessageUtil.toByteBufferAccessor(request, version))
-                    .request
-                    .getErrorResponse(rule.error().exception())
-                    .data());
+            sendRefusal(request, rule.error(), context);
         };
+    }
+
+    /** The codec knows where each version of each response carries an error. */
+    private static void sendRefusal(ApiMessage request, Errors error, RequestContext context) {
+        short version = context.getVersion();
+        ApiKeys key = ApiKeys.forId(request.apiKey());
+        AbstractResponse response;
+        try {
+            response = AbstractRequest.parseRequest(key, version, MessageUtil.toByteBufferAccessor(request, version))
+                    .request
+                    .getErrorResponse(error.exception());
+        } catch (RuntimeException _) {
+            context.closeConnection(key.name + " is invalid and failed with " + error);
+            return;
+        }
+        context.sendResponse(response.data());
     }
 }

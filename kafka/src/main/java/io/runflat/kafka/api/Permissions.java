@@ -20,12 +20,15 @@ import io.runflat.metadata.security.ResourceType;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What one client may do under one version of the ACLs. A change of the ACLs gives a new instance. Thread-safe. */
 public final class Permissions {
     /** For a super user, and for everyone while authorization is off. */
     public static final Permissions UNRESTRICTED = new Permissions(null, "", "", false);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Permissions.class);
     private static final int MAX_CACHED_TOPIC_COUNT = 1024;
     private static final int MAX_CACHED_NAME_LENGTH = 249;
     private static final int TOPIC_OPERATIONS =
@@ -52,7 +55,7 @@ public final class Permissions {
     }
 
     public boolean isAllowedOnTopic(AclOperation operation, String topicName) {
-        return (getTopicOperations(topicName) & operation.getBit()) != 0;
+        return checkOperation(getTopicOperations(topicName), operation, ResourceType.TOPIC, topicName);
     }
 
     public boolean isAllowedOnAnyTopic(AclOperation operation) {
@@ -60,11 +63,11 @@ public final class Permissions {
     }
 
     public boolean isAllowedOnGroup(AclOperation operation, String groupId) {
-        return (getGroupOperations(groupId) & operation.getBit()) != 0;
+        return checkOperation(getGroupOperations(groupId), operation, ResourceType.GROUP, groupId);
     }
 
     public boolean isAllowedOnCluster(AclOperation operation) {
-        return (getClusterOperations() & operation.getBit()) != 0;
+        return checkOperation(getClusterOperations(), operation, ResourceType.CLUSTER, ResourcePattern.CLUSTER_NAME);
     }
 
     public boolean isCreationAllowed(String topicName) {
@@ -105,6 +108,14 @@ public final class Permissions {
 
     public int getClusterOperations() {
         return computeOperations(ResourceType.CLUSTER, ResourcePattern.CLUSTER_NAME) & CLUSTER_OPERATIONS;
+    }
+
+    private boolean checkOperation(int allowedOperations, AclOperation operation, ResourceType type, String name) {
+        boolean isAllowed = (allowedOperations & operation.getBit()) != 0;
+        if (!isAllowed) {
+            LOG.debug("Denied {} on {} {} to {} from {}", operation, type, name, principal, host);
+        }
+        return isAllowed;
     }
 
     private int computeOperations(ResourceType type, String name) {
