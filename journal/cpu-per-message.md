@@ -50,8 +50,9 @@ networks. The patch is in `experiments/pacing`.
 | 1 | 7.1, 26 | 33.9 | 7.0, 41 | 72.7 |
 
 This was the largest single gain, about 28%. A second shard adds a wake-up to every request and doubles the replication
-sessions and WAL completions, while the WAL thread and the collector compete for the same two cores. The default is now three
-shards per four cores.
+sessions and WAL completions, while the WAL thread and the collector compete for the same two cores. It became the default, and that was a mistake: at 150,000/s on a noisier machine, one shard had a p50 of 24 ms and a p99
+of 317 ms (25 µs), and two shards 12 ms and 58 ms (30 µs). Capacity within the latency limit matters more than CPU below it, so
+the default is one shard per core again. `num.shards=1` suits a 2-core broker that shares its cores.
 
 ## Collector and memory
 
@@ -67,3 +68,21 @@ The three changes of the second row were timed only together. In profiles, the i
 change and under 1% after, and the pool's free-run search 3.4 to 4.7%. Huge pages are left off: the gain is within the noise,
 and their first touch can wait for memory compaction. G1 stays. Its pauses were 5 to 9 ms once a second, because it kept the
 heap at 90 MB; higher free ratios now let the young generation grow.
+
+## Deoptimization at the first fault
+
+A profile taken as a replay began showed the optimizing compiler with 16% of the samples: branches that had never run were
+compiled as traps, and hitting them discards the hot methods. One run each at 75,000/s, with a replay and a 5 s stall; p99 in ms:
+
+| Shards | Traps | Replay | Stall, led | Stall, followed | Recovery | CPU µs | Wait for the host's CPUs |
+|---|---|---|---|---|---|---|---|
+| 1 | on | 725 | 365 | 123 | 68 | 40.7 | 212 s |
+| 2 | on | 114 | 190 | 66 | 27 | 47.1 | 85 s |
+| 1 | off | 87 | 88 | 35 | 15 | 32.9 | 4 s |
+| 2 | off | 78 | 101 | 27 | 15 | 42.4 | 1 s |
+| 1, ZGC | off | 127 | 118 | 39 | 12 | 30.8 | 1 s |
+| 2, 256 MB young generation | off | 93 | 87 | 24 | 18 | 41.3 | 5 s |
+
+The first two runs were disturbed by their host, so this table does not isolate the gain. It agrees with the pair of runs in
+[fault-latency.md](fault-latency.md), and costs no visible CPU, so traps are off. The replay's excess is its first second: later
+seconds had a p99 of 20 to 42 ms.

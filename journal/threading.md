@@ -31,5 +31,5 @@ The last was chosen, by reasoning. Its weakness is that one partition cannot use
 
 ## Shard count
 
-One shard per core was a wrong guess. On two cores, one shard used 28% less CPU per message at the same latency
-([measurements](cpu-per-message.md)), so the default is three shards per four cores.
+On two cores, one shard used 28% less CPU per message than two, but had no headroom for a 2x burst
+([measurements](cpu-per-message.md)). The default is one shard per core.

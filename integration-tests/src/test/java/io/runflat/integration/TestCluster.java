@@ -13,7 +13,7 @@ import java.util.List;
 /** Local clusters that fit a machine with two cores. */
 final class TestCluster {
     static final List<String> JVM_OPTIONS =
-            List.of("-XX:MaxRAM=2g", "-XX:ActiveProcessorCount=3", "-XX:TieredStopAtLevel=1");
+            List.of("-XX:MaxRAM=2g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
 
     private TestCluster() {}
 

@@ -188,9 +188,7 @@ public final class NodeConfig {
         long queueBytes = Math.clamp(machine.memoryBytes() / 32, 32 * MIB, 256 * MIB);
         values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
         values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
-        // A quarter of the cores is left to I/O threads, the collector and the kernel; see journal/threading.md.
-        values.deriveDefault(
-                Settings.SHARD_COUNT, Math.clamp(machine.coreCount() * 3L / 4, 1, MAX_DEFAULT_SHARD_COUNT));
+        values.deriveDefault(Settings.SHARD_COUNT, Math.min(machine.coreCount(), MAX_DEFAULT_SHARD_COUNT));
         values.deriveDefault(
                 Settings.STORAGE_MEMORY_BYTES,
                 StorageConfig.createDefault(memoryBytesPerDirectory, 0).memory().budgetBytes());

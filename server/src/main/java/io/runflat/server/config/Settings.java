@@ -96,7 +96,7 @@ final class Settings {
             BROKER,
             createIntRange(1, 256),
             null,
-            "The event loops that serve partitions and connections. Default: 3/4 of the cores, from 1 to 8.");
+            "The event loops that serve partitions and connections. Default: one per core, at most 8.");
     static final Setting<Long> STORAGE_MEMORY_BYTES = define(
             "storage.memory.bytes",
             BROKER,
