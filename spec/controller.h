@@ -242,7 +242,7 @@ end:
     /* An operator accepts the loss of what the winner lacks, after the old leader has stopped. The rest must survive. */
     :: d_step {
         IS_RECOVERING && CAN_ELECT && HAS(answered, broker) && !HAS_OLD_LEADER ->
-        acknowledged = acknowledged & disk[broker];
+        acknowledged = acknowledged & log[broker] & disk[broker];
         admitted = admitted | BIT(broker);
 #ifdef NO_FORCED_READMISSION
         intact = intact | BIT(broker);
