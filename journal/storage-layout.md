@@ -74,3 +74,15 @@ loop turn. The test now interleaves them, and catches it.
 
 The scheduler's constants were tested only against a model of a capped volume. If thousands of partitions are all busy,
 each checkpoint syncs them all, which a volume with 3,000 IOPS cannot sustain.
+
+## Writing large batches once
+
+The first version wrote 2.25 to 2.45 disk bytes per stored byte. On the rig, 200,000 bulk messages/s and 150,000 keyed messages/s
+both held a p99 of about 20 ms for 22 to 28 s and then rose to seconds, when the deferred segment writes exhausted the disk that
+the three brokers share.
+
+WAL files that are mostly large batches are now kept, and segments refer to them. At 100,000 bulk messages/s, one 30 s run each
+gave 2.33 bytes per stored byte before and 1.22 after. Keyed traffic is unchanged at about 2.4, because a reference costs one
+disk operation per batch on replay. The other candidate, writing large runs straight to their segments, was not built. Tail
+latency, cold replay and recovery time of the two layouts have not been compared. The tag `first-version` has the write-twice
+layout.

@@ -1,0 +1,24 @@
+# Faults on separate machines
+
+Three controllers, four brokers and two load generators ran on separate virtual machines. One generator used idempotent
+producers and the other pipelined producers without idempotence. Each ran one long `bench run` and, beside it, a series of
+150 s runs with small segments and a replay. The scripts were written without knowledge of the product's code, and faults were
+applied from outside the processes, except for stalls and I/O errors.
+
+## First run
+
+The load lasted 30 minutes, with faults during the first 21: kills, pauses, graceful restarts, two-sided and one-way partitions,
+power loss of single nodes and of all nodes, a capped disk, stalls, an I/O error, full disks, wiped disks and old copies, on
+brokers and on controllers. All 22 histories passed. The long runs had 5,404,512 and 5,152,190 acknowledged records.
+
+Two faults were found by other checks on the same build:
+
+- **An isolated broker served a deleted topic.** It was cut off from the cluster but not from clients, and a new consumer of the
+  topic's successor got the old records. The history checker never recreates a topic, so a separate client that deletes and
+  recreates one found it. A leader now needs a lease from the controller, or responses from its whole ISR, to serve reads. Leases
+  alone were not an option, since leaders must keep serving while no controller is up.
+- **Offsets could not be listed on full disks.** With every volume filled by records, listing offsets timed out. A full ISR member
+  did not subscribe, so a new leader's marker could not commit. It now takes the marker, which needs no capacity.
+
+On one machine, corrupting segments, indexes, the checkpoint, the WAL and the identity file of one broker in turn lost no record.
+With two of three replicas down, a write got a retriable error after 90 to 147 ms (killed) or about 1.1 s (paused).
