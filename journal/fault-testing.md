@@ -2,7 +2,7 @@
 
 Three controllers, four brokers and two load generators ran on separate virtual machines. One generator used idempotent
 producers and the other pipelined producers without idempotence. Each ran one long `bench run` and, beside it, a series of
-150 s runs with small segments and a replay. The scripts were written without knowledge of the product's code, and faults were
+150 s runs with small segments and a replay. Faults were
 applied from outside the processes, except for stalls and I/O errors.
 
 ## First run
@@ -11,7 +11,7 @@ The load lasted 30 minutes, with faults during the first 21: kills, pauses, grac
 power loss of single nodes and of all nodes, a capped disk, stalls, an I/O error, full disks, wiped disks and old copies, on
 brokers and on controllers. All 22 histories passed. The long runs had 5,404,512 and 5,152,190 acknowledged records.
 
-Two faults were found by other checks on the same build:
+Other checks found two faults:
 
 - **An isolated broker served a deleted topic.** It was cut off from the cluster but not from clients, and a new consumer of the
   topic's successor got the old records. The history checker never recreates a topic, so a separate client that deletes and
