@@ -20,5 +20,18 @@ Other checks found two faults:
 - **Offsets could not be listed on full disks.** With every volume filled by records, listing offsets timed out. A full ISR member
   did not subscribe, so a new leader's marker could not commit. It now takes the marker, which needs no capacity.
 
-On one machine, corrupting segments, indexes, the checkpoint, the WAL and the identity file of one broker in turn lost no record.
+On one machine, corrupting segments, indexes, the checkpoint, the WAL and the identity file of one broker in turn lost no record in a first run.
 With two of three replicas down, a write got a retriable error after 90 to 147 ms (killed) or about 1.1 s (paused).
+
+**A second such run lost records.** Corruption in partitions that broker 1 only followed was never read, so it stayed in sync.
+After broker 2 was wiped, catch-up found the damage but repaired only about one range per second. The script then wiped broker 3
+although its in-sync check had failed, and offsets 16298 to 16535 of one partition lost their last good copy. No corrupt byte was
+served. That exceeds the one-disk condition, but shows three open gaps: nothing scrubs segments, a repair neither prefers ISR
+members nor tries the next peer at once, and one unrepairable range blocks its partition.
+
+## Second run
+
+With both fixes and with shared WAL files, the load lasted 17 minutes and included large batches. It had 38 random faults, among
+them three power losses of all brokers, then a wiped broker, an old broker disk, three isolations and two power losses of all
+nodes. The wipe and the old copy of a controller were skipped, because replicas were not in sync. All 16 histories passed, and
+916 deletions and recreations of a topic served no old record.
