@@ -77,6 +77,7 @@ final class EpochChecks {
     static PartitionInfo requireElectionTarget(MetadataState state, ElectLeadersRequest.Target target) {
         PartitionInfo partition = requirePartition(state, target.partitionId());
         if (target.leaderEpoch() != partition.leaderEpoch()) {
+            CodeProbes.recordHit("controller.election_with_stale_leader_epoch");
             throw new RefusalException(
                     ControllerError.STALE_LEADER_EPOCH,
                     "The election names leader epoch " + target.leaderEpoch() + ", but the partition is in epoch "

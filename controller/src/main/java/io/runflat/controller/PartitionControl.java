@@ -81,6 +81,7 @@ final class PartitionControl {
         PartitionInfo previous = change.getPrevious();
         PartitionInfo next = change.build();
         writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
+        countChanges(previous, next);
         if (next.handoverTarget() == NO_BROKER) {
             handovers.remove(partitionId);
         } else if (previous.handoverTarget() == NO_BROKER || previous.leader() != next.leader()) {
@@ -88,6 +89,19 @@ final class PartitionControl {
         }
         if (next.recovering() && !previous.recovering()) {
             CodeProbes.recordHit("controller.recovery_started");
+        }
+    }
+
+    private static void countChanges(PartitionInfo previous, PartitionInfo next) {
+        if (!next.isr().containsAll(previous.isr())) {
+            CodeProbes.recordHit("controller.isr_shrunk");
+        }
+        if (!previous.isr().containsAll(next.isr())) {
+            CodeProbes.recordHit("controller.isr_expanded");
+        }
+        boolean isNewPartition = previous.partitionEpoch() < 0;
+        if (next.leader() != previous.leader() && !isNewPartition) {
+            CodeProbes.recordHit("controller.leader_changed");
         }
     }
 

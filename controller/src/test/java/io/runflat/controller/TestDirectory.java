@@ -34,6 +34,11 @@ final class TestDirectory implements DataDirectory {
     }
 
     @Override
+    public long getPinnedBytes() {
+        return 0;
+    }
+
+    @Override
     public Path getPath() {
         return Path.of("data");
     }

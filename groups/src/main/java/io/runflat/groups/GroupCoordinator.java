@@ -2,16 +2,20 @@ package io.runflat.groups;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.groups.log.LogEntry.StoredOffset;
 import io.runflat.groups.log.LogReplayer;
 import io.runflat.groups.log.LogReplayer.Progress;
 import io.runflat.groups.log.LogTrimmer;
 import io.runflat.groups.log.LogWriter;
+import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupOffsets;
+import io.runflat.groups.model.GroupPosition;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +92,22 @@ final class GroupCoordinator {
                     }
                 }),
                 onFailed);
+    }
+
+    /** Appends committed offsets to {@code positions}, up to the size {@code maxCount}, if this replica coordinates. */
+    void collectPositions(List<GroupPosition> positions, int maxCount) {
+        if (leadership == null) {
+            return;
+        }
+        for (StoredGroup group : replayer.getStore().getGroups()) {
+            for (StoredOffset offset : group.getOffsets()) {
+                if (positions.size() >= maxCount) {
+                    return;
+                }
+                positions.add(new GroupPosition(
+                        group.getId(), offset.partitionId(), offset.value().offset()));
+            }
+        }
     }
 
     private boolean isLeader() {

@@ -9,6 +9,7 @@ import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupOffsets;
+import io.runflat.groups.model.GroupPosition;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
@@ -137,6 +138,14 @@ public final class GroupCoordinators {
 
     public void listGroups(Consumer<GroupListing> callback) {
         collectGroups(0, new ArrayList<>(), callback);
+    }
+
+    /**
+     * Returns up to {@code maxCount} committed offsets of the groups that {@code shard} coordinates. For monitoring only,
+     * because a replaced coordinator may return outdated ones. Call on that shard's loop.
+     */
+    public List<GroupPosition> listPositions(Shard shard, int maxCount) {
+        return coordinatorsByShard.get(shard.getIndex()).listPositions(maxCount);
     }
 
     private void collectGroups(int shardIndex, List<GroupListing.Entry> groups, Consumer<GroupListing> callback) {

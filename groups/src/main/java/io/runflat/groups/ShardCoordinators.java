@@ -4,6 +4,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupPosition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
@@ -46,6 +47,12 @@ final class ShardCoordinators {
         return errors.contains(GroupError.COORDINATOR_LOAD_IN_PROGRESS)
                 ? new GroupListing(GroupError.COORDINATOR_LOAD_IN_PROGRESS, List.of())
                 : new GroupListing(GroupError.NONE, groups);
+    }
+
+    List<GroupPosition> listPositions(int maxCount) {
+        List<GroupPosition> positions = new ArrayList<>();
+        coordinators.values().forEach(coordinator -> coordinator.collectPositions(positions, maxCount));
+        return positions;
     }
 
     private void addReplica(Partition partition) {

@@ -22,6 +22,7 @@ import io.runflat.kafka.metadata.MetadataApis;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.ConnectionLimits;
 import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.kafka.network.SaslApis;
 import io.runflat.kafka.offset.ListOffsetsApi;
 import io.runflat.kafka.offset.LogRangeApis;
@@ -52,6 +53,7 @@ public final class KafkaServer implements AutoCloseable {
 
     private final Shards shards;
     private final ApiRegistry registry = new ApiRegistry();
+    private final RequestMetrics metrics = new RequestMetrics();
     private final ConnectionLimits limits;
     private final ClientSecurity security;
     private final ProducerIdApi producerIds;
@@ -130,8 +132,13 @@ public final class KafkaServer implements AutoCloseable {
             var _ = channel.close();
             return;
         }
-        channel.pipeline().addLast(new ClientConnection(channel, listenerName, shard, registry, limits, session));
+        channel.pipeline()
+                .addLast(new ClientConnection(channel, listenerName, shard, registry, limits, session, metrics));
         channels.add(channel);
+    }
+
+    public RequestMetrics getMetrics() {
+        return metrics;
     }
 
     public int getConnectionCount() {

@@ -30,6 +30,9 @@ public interface DataDirectory {
     /** Derived from timestamps, so it answers during a stall. */
     DirectoryHealth getHealth();
 
+    /** The memory that cannot be evicted, which {@link StorageConfig.Memory#getPinnedLimitBytes} limits. */
+    long getPinnedBytes();
+
     /** Durably replaces the ID with a random one and keeps the data. Allowed only before {@link #start}. */
     CompletableFuture<Void> replaceId();
 

@@ -43,6 +43,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final ApiRegistry registry;
     private final ConnectionLimits limits;
     private final ClientSession session;
+    private final RequestMetrics metrics;
     private final FrameDecoder.SizeRange requestSizes;
     private final FrameDecoder frames;
     private final ResponseQueue responses;
@@ -61,7 +62,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             Shard shard,
             ApiRegistry registry,
             ConnectionLimits limits,
-            ClientSession session) {
+            ClientSession session,
+            RequestMetrics metrics) {
+        this.metrics = metrics;
         this.channel = channel;
         this.listenerName = listenerName;
         this.shard = shard;
@@ -80,6 +83,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     public ClientSession getSession() {
         return session;
+    }
+
+    public RequestMetrics getMetrics() {
+        return metrics;
     }
 
     public Shard getShard() {
@@ -269,7 +276,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
                     "the heap for large requests is exhausted, and a request has " + decoded.fieldCount() + " fields");
             return;
         }
-        InFlightRequest request = new InFlightRequest(this, decoded.header(), frame, decoded.recordRanges(), heap);
+        InFlightRequest request =
+                new InFlightRequest(this, decoded.api().key(), decoded.header(), frame, decoded.recordRanges(), heap);
         if (decoded.api().key() != ApiKeys.PRODUCE) {
             releaseFrame(frame);
         }

@@ -26,6 +26,8 @@ public final class InFlightRequest implements RequestContext {
             List<ByteBuf> segments, int sizeBytes, @Nullable String closeReason) {}
 
     private final ClientConnection connection;
+    private final ApiKeys apiKey;
+    private final long dispatchTimeNanos;
     private final RequestHeaderData header;
     private final ByteBuf frame;
     private final int frameSize;
@@ -37,11 +39,14 @@ public final class InFlightRequest implements RequestContext {
 
     InFlightRequest(
             ClientConnection connection,
+            ApiKeys apiKey,
             RequestHeaderData header,
             ByteBuf frame,
             IntArrayList recordRanges,
             HeapReservation heap) {
         this.connection = connection;
+        this.apiKey = apiKey;
+        this.dispatchTimeNanos = connection.getShard().getLoop().getClock().getMonotonicNanos();
         this.header = header;
         this.frame = frame;
         this.frameSize = frame.readableBytes();
@@ -114,6 +119,7 @@ public final class InFlightRequest implements RequestContext {
 
     /** Charges the records of a Fetch response to their quota, and returns its {@code throttle_time_ms}. */
     public int chargeFetchQuota(int recordBytes) {
+        connection.getMetrics().recordFetchedBytes(recordBytes);
         return connection.getSession().chargeQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, getClientId(), recordBytes);
     }
 
@@ -193,6 +199,11 @@ public final class InFlightRequest implements RequestContext {
         if (successorListener != null) {
             successorListener.run();
         }
+    }
+
+    /** The latency includes the wait behind earlier responses of the connection. */
+    void recordLatency() {
+        connection.getMetrics().recordRequest(apiKey, getLoop().getClock().getMonotonicNanos() - dispatchTimeNanos);
     }
 
     void notifyWriteListener() {

@@ -95,6 +95,7 @@ final class ResponseQueue {
             if (request.isFetch()) {
                 fetchInFlight = null;
             }
+            request.recordLatency();
             request.notifyWriteListener();
             writeSegments(outcome.segments(), outcome.sizeBytes());
             if (outcome.closeReason() != null) {

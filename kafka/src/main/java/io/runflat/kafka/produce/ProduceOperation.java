@@ -3,6 +3,7 @@ package io.runflat.kafka.produce;
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.replication.Shards;
@@ -51,6 +52,10 @@ final class ProduceOperation {
         return request.getVersion();
     }
 
+    RequestMetrics getMetrics() {
+        return request.getConnection().getMetrics();
+    }
+
     int getTimeoutMs() {
         return timeoutMs;
     }
@@ -76,6 +81,7 @@ final class ProduceOperation {
                 ? Errors.NOT_LEADER_OR_FOLLOWER
                 : error.error();
         lastError = code;
+        getMetrics().recordProduceError(code);
         partitionResponse
                 .setErrorCode(code.code())
                 .setErrorMessage(error.message())

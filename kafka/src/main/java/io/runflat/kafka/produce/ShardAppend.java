@@ -40,6 +40,9 @@ final class ShardAppend {
     private int validatedCount;
     private long decompressedBytes;
     private int completedCount;
+    private int committedCount;
+    private int committedBytes;
+    private long appendTimeNanos;
 
     ShardAppend(ProduceOperation operation, AppendQueue queue) {
         this.operation = operation;
@@ -84,11 +87,23 @@ final class ShardAppend {
     }
 
     void appendBatches() {
+        appendTimeNanos = getNowNanos();
         queue.getFence().removeExpired(operation);
         for (Batch batch : batches) {
             batch.appendBatch();
         }
         operation.onPartAppended();
+    }
+
+    private void recordMetrics() {
+        operation.getMetrics().recordProducedBytes(committedBytes);
+        if (committedCount == batches.size()) {
+            operation.getMetrics().recordCommit(getNowNanos() - appendTimeNanos);
+        }
+    }
+
+    private long getNowNanos() {
+        return queue.getShard().getLoop().getClock().getMonotonicNanos();
     }
 
     private final class Batch implements AppendCallback {
@@ -153,6 +168,8 @@ final class ShardAppend {
             }
             if (error == PartitionError.NONE) {
                 response.setBaseOffset(baseOffset);
+                committedCount++;
+                committedBytes += range.length();
                 completeBatch();
             } else {
                 failBatch(new ApiError(Partitions.convertError(error)));
@@ -169,6 +186,7 @@ final class ShardAppend {
 
         private void completeBatch() {
             if (++completedCount == batches.size()) {
+                recordMetrics();
                 operation.onPartComplete();
             }
         }

@@ -99,6 +99,11 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     @Override
+    public long getPinnedBytes() {
+        return monitor.getPinnedBytes();
+    }
+
+    @Override
     public void recordMetadataVersion(long version) {
         services.walWriter().recordMetadataVersion(version);
     }
