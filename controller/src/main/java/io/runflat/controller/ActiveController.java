@@ -45,6 +45,7 @@ final class ActiveController {
     private final MetadataWriter writer;
     private final MetadataState state;
     private final PendingResponses responses;
+    private final DeferredRequests deferredRequests = new DeferredRequests();
     private final PartitionControl partitions;
     private final BrokerControl brokers;
     private final BrokerRegistrations registrations;
@@ -52,6 +53,7 @@ final class ActiveController {
     private final RecoveryElections recoveries;
     private final PreferredElections preferredElections;
     private final Reassignments reassignments;
+    private final TopicTombstones tombstones;
     private final TopicControl topics;
     private final TopicConfigControl topicConfigs;
     private final BrokerConfigControl brokerConfigs;
@@ -78,7 +80,8 @@ final class ActiveController {
         this.recoveries = new RecoveryElections(config.recoveryWaitMs(), state, partitions);
         this.preferredElections = new PreferredElections(config, state, brokers, partitions);
         this.reassignments = new Reassignments(state, partitions);
-        this.topics = new TopicControl(config.placementWidth(), writer, partitions, random);
+        this.tombstones = new TopicTombstones(writer, brokers);
+        this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
         this.brokerConfigs = new BrokerConfigControl(writer);
         this.security = new SecurityControl(writer);
@@ -99,6 +102,7 @@ final class ActiveController {
         writer.close();
         brokers.close();
         responses.failAll();
+        deferredRequests.failAll();
     }
 
     long getAppendedVersion() {
@@ -112,6 +116,7 @@ final class ActiveController {
 
     void handleHeartbeat(Heartbeat.BrokerStatus status) {
         brokers.handleHeartbeat(status);
+        tombstones.releaseAppliedNames();
         responses.sendReadyResponses();
     }
 
@@ -128,6 +133,8 @@ final class ActiveController {
         partitions.advanceTime(elapsedMs);
         recoveries.advanceTime(elapsedMs);
         preferredElections.advanceTime(elapsedMs);
+        tombstones.advanceTime(elapsedMs);
+        deferredRequests.advanceTime(elapsedMs);
         responses.advanceTime(elapsedMs);
     }
 
@@ -145,7 +152,11 @@ final class ActiveController {
             case ReportPositionsRequest request -> serve(request, recoveries::reportPositions, responder);
             case AllocateProducerIdsRequest request -> serve(request, this::allocateProducerIds, responder);
             case DescribeQuorumRequest request -> serve(request, _ -> describeQuorum(), responder);
-            case CreateTopicsRequest request -> serveAdmin(request, topics::createTopics, responder);
+            case CreateTopicsRequest request ->
+                deferredRequests.runOrDefer(
+                        () -> request.topics().stream().anyMatch(topic -> tombstones.isReleaseExpected(topic.name())),
+                        () -> serveAdmin(request, topics::createTopics, responder),
+                        responder);
             case CreatePartitionsRequest request -> serveAdmin(request, topics::createPartitions, responder);
             case DeleteTopicsRequest request -> {
                 serveAdmin(request, topics::deleteTopics, responder);

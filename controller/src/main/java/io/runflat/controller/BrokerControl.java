@@ -102,9 +102,10 @@ final class BrokerControl {
     /** Fences the broker at once if its process has ended. */
     void probeBroker(int brokerId) {
         BrokerSession session = sessions.get(brokerId);
-        if (session != null && !session.isExpired()) {
+        if (session != null && !session.hasProcessEnded()) {
             prober.startProbe(state.getRegistration(brokerId), () -> {
                 CodeProbes.recordHit("controller.fenced_by_probe");
+                session.markProcessEnded();
                 expireSession(brokerId, "its process has ended");
             });
         }

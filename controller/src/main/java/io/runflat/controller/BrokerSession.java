@@ -15,6 +15,7 @@ final class BrokerSession {
 
     private final Map<DirectoryId, Long> durableSequences = new HashMap<>();
     private boolean expired;
+    private boolean processEnded;
     private long silenceMs;
     private long peakGapMs;
     private long liveMs;
@@ -30,6 +31,7 @@ final class BrokerSession {
         peakGapMs = Math.max(expired ? 0 : silenceMs, (long) (peakGapMs * PEAK_GAP_DECAY));
         silenceMs = 0;
         expired = false;
+        processEnded = false;
         appliedVersion = Math.max(appliedVersion, status.appliedVersion());
         for (DirectoryStatus directory : status.directories()) {
             durableSequences.merge(directory.id(), directory.durableSequence(), Math::max);
@@ -47,6 +49,15 @@ final class BrokerSession {
 
     boolean isExpired() {
         return expired;
+    }
+
+    void markProcessEnded() {
+        processEnded = true;
+    }
+
+    /** Returns whether a probe has shown that the broker is not merely unreachable. */
+    boolean hasProcessEnded() {
+        return processEnded;
     }
 
     long getSilenceMs() {

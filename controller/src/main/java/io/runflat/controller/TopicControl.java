@@ -34,13 +34,20 @@ final class TopicControl {
     private final MetadataWriter writer;
     private final MetadataState state;
     private final PartitionControl partitions;
+    private final TopicTombstones tombstones;
     private final RandomGenerator random;
 
-    TopicControl(int placementWidth, MetadataWriter writer, PartitionControl partitions, RandomGenerator random) {
+    TopicControl(
+            int placementWidth,
+            MetadataWriter writer,
+            PartitionControl partitions,
+            TopicTombstones tombstones,
+            RandomGenerator random) {
         this.placementWidth = placementWidth;
         this.writer = writer;
         this.state = writer.getState();
         this.partitions = partitions;
+        this.tombstones = tombstones;
         this.random = random;
     }
 
@@ -66,6 +73,7 @@ final class TopicControl {
                             + TopicValidation.MAX_TOPICS_PER_REQUEST);
         }
         TopicValidation.checkNewTopic(state, topic.name());
+        tombstones.checkNameIsReleased(topic.name());
         TopicConfig config =
                 TopicValidation.parseConfig(topic.settings(), request.defaults().settings());
         Layout layout = resolveLayout(topic, request.defaults());
@@ -160,5 +168,6 @@ final class TopicControl {
         LOG.info("Deleting topic {} with ID {}", topic.getName(), topicId);
         writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         writer.writeRecord(new MetadataRecord.TopicRemoval(topicId));
+        tombstones.addTombstone(topic);
     }
 }

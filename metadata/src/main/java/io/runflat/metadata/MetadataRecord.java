@@ -55,6 +55,17 @@ public sealed interface MetadataRecord {
     @WireTag(9)
     record BrokerRemoval(int brokerId) implements MetadataRecord {}
 
+    /**
+     * Reserves the name of a deleted topic until no broker can serve that topic any more.
+     *
+     * @param isrs the distinct ISRs of its partitions at the deletion
+     */
+    @WireTag(10)
+    record TopicTombstone(String name, List<List<Integer>> isrs) implements MetadataRecord {}
+
+    @WireTag(11)
+    record TombstoneRemoval(String name) implements MetadataRecord {}
+
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}
 

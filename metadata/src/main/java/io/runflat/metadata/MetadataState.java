@@ -24,6 +24,7 @@ public final class MetadataState {
     private final SortedMap<Integer, MetadataRecord.Broker> brokers = new TreeMap<>();
     private final SortedMap<TopicId, TopicState> topics = new TreeMap<>();
     private final Map<String, TopicState> topicsByName = new HashMap<>();
+    private final SortedMap<String, MetadataRecord.TopicTombstone> tombstones = new TreeMap<>();
     private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
     private BrokerOverrides overrides = BrokerOverrides.EMPTY;
@@ -50,6 +51,8 @@ public final class MetadataState {
             case MetadataRecord.Topic topic -> putTopic(topic);
             case MetadataRecord.Partition partition -> putPartition(partition);
             case MetadataRecord.TopicRemoval removal -> removeTopic(removal.id());
+            case MetadataRecord.TopicTombstone tombstone -> tombstones.put(tombstone.name(), tombstone);
+            case MetadataRecord.TombstoneRemoval removal -> tombstones.remove(removal.name());
             case MetadataRecord.InitialLeaderEpoch epoch -> initialLeaderEpoch = epoch.leaderEpoch();
             case MetadataRecord.NextProducerId next -> nextProducerId = next.producerId();
             case MetadataRecord.AclAddition addition -> security.addAcl(addition.acl());
@@ -102,6 +105,7 @@ public final class MetadataState {
         records.addAll(brokers.values());
         overrides.valuesByBroker().forEach((id, values) -> records.add(new MetadataRecord.BrokerConfig(id, values)));
         records.addAll(security.createRecords());
+        records.addAll(tombstones.values());
         for (TopicState topic : topics.values()) {
             records.add(new MetadataRecord.Topic(topic.getId(), topic.getName(), topic.getConfig()));
         }
@@ -198,6 +202,10 @@ public final class MetadataState {
 
     public Collection<TopicState> getTopics() {
         return Collections.unmodifiableCollection(topics.values());
+    }
+
+    public Collection<MetadataRecord.TopicTombstone> getTombstones() {
+        return Collections.unmodifiableCollection(tombstones.values());
     }
 
     public @Nullable TopicState findTopic(TopicId topicId) {

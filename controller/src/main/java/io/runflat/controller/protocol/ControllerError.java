@@ -36,5 +36,6 @@ public enum ControllerError {
     /** A directory of the registering broker is below its witness and must get a new ID. */
     DIRECTORY_ROLLED_BACK,
     RESOURCE_NOT_FOUND,
-    BROKER_ID_NOT_REGISTERED
+    BROKER_ID_NOT_REGISTERED,
+    BROKER_NOT_AVAILABLE
 }

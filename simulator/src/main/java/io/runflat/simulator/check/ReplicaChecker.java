@@ -131,6 +131,7 @@ public final class ReplicaChecker {
             }
             LogPositionChecker.checkReplica(broker, partition.getId());
             checkOffsets();
+            checkNoSuccessorExists();
             log.raiseEndOffset(partition.getHighWatermark());
             checkElectionPremises(partition.getId());
             readOffset = Math.max(readOffset, partition.getLogStartOffset());
@@ -138,6 +139,17 @@ public final class ReplicaChecker {
                 previous = readOffset;
                 readOffset = history.readAndCheck(broker, partition, readOffset, READ_SIZE);
             }
+        }
+
+        private void checkNoSuccessorExists() {
+            TopicInfo topic = partition.getTopic();
+            TopicInfo current = cluster.getCommittedImage().topicsByName().get(topic.name());
+            checkPromise(
+                    current == null || current.id().equals(topic.id()) || !partition.isLeadershipConfirmed(),
+                    "P2: %s serves %s of deleted topic %s, whose name has a successor",
+                    broker,
+                    partition.getId(),
+                    topic.name());
         }
 
         private void checkOffsets() {

@@ -1,0 +1,85 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A deleted topic on brokers 1 and 2, and a successor on broker 3. A paused broker stands for an isolated one. */
+class TopicRecreationTest {
+    private static final CreateTopicsRequest CREATION = TestCluster.createTopicRequest("topic", 3);
+
+    private final TestCluster cluster = new TestCluster(3);
+    private final DeleteTopicsRequest deletion = new DeleteTopicsRequest(
+            List.of(cluster.createPartition("topic", 1, 2).topicId()));
+
+    @Test
+    void refusesSuccessorUntilOneMemberOfTheIsrHasAppliedTheDeletion() {
+        deleteWithIsolatedIsr();
+        assertCreationIsRefused();
+
+        cluster.getBroker(2).process.resume();
+        cluster.waitUntil(() -> !cluster.isFenced(2), 1_000);
+        long startTimeMs = cluster.scheduler.getNowMs();
+        assertThat(createSuccessor().isSuccess()).isTrue();
+        assertThat(cluster.scheduler.getNowMs() - startTimeMs).isGreaterThan(1_000);
+    }
+
+    @Test
+    void keepsTheNameReservedAcrossControllerFailover() {
+        deleteWithIsolatedIsr();
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        cluster.scheduler.runForMs(10_000);
+        assertCreationIsRefused();
+    }
+
+    @Test
+    void releasesTheNameWhenAnIsrMemberIsUnregistered() {
+        deleteWithIsolatedIsr();
+        long brokerEpoch = cluster.getBroker(1).getEpoch();
+        assertThat(cluster.send(new UnregisterBrokerRequest(1, brokerEpoch)).isSuccess())
+                .isTrue();
+        assertThat(createSuccessor().isSuccess()).isTrue();
+    }
+
+    @Test
+    void createsSuccessorAtOnceWhenTheIsrHasCrashed() {
+        cluster.crashBroker(1);
+        cluster.crashBroker(2);
+        cluster.send(deletion);
+        cluster.waitUntil(cluster.sendAsync(CREATION)::isDone, 100);
+        assertThat(cluster.getImage().topicsByName()).containsKey("topic");
+    }
+
+    @Test
+    void defersCreationThatArrivesWhileBrokersApplyTheDeletion() {
+        cluster.getBroker(1).applyDelayMs = 300;
+        CompletableFuture<Outcome.Response> deleted = cluster.sendAsync(deletion);
+        cluster.waitUntil(() -> cluster.getImage().topics().isEmpty(), 100);
+        assertThat(deleted).isNotDone();
+        assertThat(createSuccessor().isSuccess()).isTrue();
+    }
+
+    private void deleteWithIsolatedIsr() {
+        cluster.getBroker(1).process.pause();
+        cluster.getBroker(2).process.pause();
+        assertThat(cluster.send(deletion).outcomes()).allMatch(Outcome::isSuccess);
+    }
+
+    private void assertCreationIsRefused() {
+        Outcome outcome =
+                cluster.sendExpectingNoChange(CREATION).results().getFirst().outcome();
+        assertThat(outcome.error()).isEqualTo(ControllerError.BROKER_NOT_AVAILABLE);
+        assertThat(outcome.message()).contains("Brokers [1, 2] are unreachable");
+    }
+
+    private Outcome createSuccessor() {
+        return cluster.send(CREATION).results().getFirst().outcome();
+    }
+}
