@@ -12,12 +12,16 @@ public final class Waits {
 
     /** Returns whether {@code condition} became true within {@code timeout}. */
     public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+        return waitUntil(timeout, POLL_INTERVAL, condition);
+    }
+
+    public static boolean waitUntil(Duration timeout, Duration pollInterval, BooleanSupplier condition) {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNs >= 0) {
                 return false;
             }
-            sleepFor(POLL_INTERVAL);
+            sleepFor(pollInterval);
         }
         return true;
     }

@@ -2,6 +2,7 @@ package io.runflat.cli;
 
 import io.runflat.bench.command.BenchCommand;
 import io.runflat.bench.command.DemoCommand;
+import io.runflat.cli.benchmark.ControllerBenchCommand;
 import io.runflat.cli.operator.BrokerCommand;
 import io.runflat.cli.operator.ClusterCommand;
 import io.runflat.cli.operator.LogCommand;
@@ -41,8 +42,10 @@ public final class RunflatCommand {
 
     public static void main(String[] arguments) {
         Logging.configureForTool();
-        System.exit(
-                new CommandLine(new RunflatCommand()).setExpandAtFiles(false).execute(arguments));
+        CommandLine commandLine = new CommandLine(new RunflatCommand());
+        // This benchmark speaks the internal protocol, which the bench module does not know.
+        Objects.requireNonNull(commandLine.getSubcommands().get("bench")).addSubcommand(new ControllerBenchCommand());
+        System.exit(commandLine.setExpandAtFiles(false).execute(arguments));
     }
 
     static String readVersion() {

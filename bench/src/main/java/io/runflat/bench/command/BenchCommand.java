@@ -8,7 +8,13 @@ import picocli.CommandLine.Mixin;
         name = "bench",
         description = "Generate load, inject faults and check the history of any Kafka-protocol cluster.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {RunCommand.class, VerifyCommand.class, MergeCommand.class, CompareCommand.class})
+        subcommands = {
+            RunCommand.class,
+            VerifyCommand.class,
+            MergeCommand.class,
+            CompareCommand.class,
+            ConnectionsCommand.class
+        })
 public final class BenchCommand {
     @Mixin
     HelpOption help;

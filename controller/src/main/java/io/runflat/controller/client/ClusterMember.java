@@ -7,7 +7,7 @@ import io.runflat.controller.protocol.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
 /** What a broker adds to a {@link ControllerClient}. The defaults describe a tool that only sends requests. */
-interface ClusterMember {
+public interface ClusterMember {
     default Heartbeat createHeartbeat() {
         return new Heartbeat(0, 0, null, 0);
     }

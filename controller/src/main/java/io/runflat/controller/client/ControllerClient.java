@@ -48,7 +48,7 @@ public final class ControllerClient implements ControllerChannel {
         this(controllers, loop, transport, new ClusterMember() {});
     }
 
-    ControllerClient(
+    public ControllerClient(
             SortedMap<Integer, Endpoint> controllers, EventLoop loop, Transport transport, ClusterMember member) {
         this.loop = loop;
         this.transport = transport;
@@ -97,7 +97,7 @@ public final class ControllerClient implements ControllerChannel {
     }
 
     /** Call on the loop. */
-    void scheduleExtraHeartbeat() {
+    public void scheduleExtraHeartbeat() {
         locator.scheduleExtraHeartbeat();
     }
 
