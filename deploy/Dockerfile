@@ -1,5 +1,5 @@
 # Build in the unpacked archive:  docker build -f deploy/Dockerfile -t runflat .
-# Run:  docker run --stop-timeout 30 -p 9092:9092 -p 9094:9094 \
+# Run:  docker run --stop-timeout 30 -p 9092:9092 -p 9094:9094 -p 9404:9404 \
 #         -v /etc/runflat:/etc/runflat:ro -v /var/lib/runflat:/var/lib/runflat \
 #         runflat server /etc/runflat/broker.properties
 FROM eclipse-temurin:25-jre
@@ -10,7 +10,7 @@ COPY lib /opt/runflat/lib
 
 USER 10001
 VOLUME /var/lib/runflat
-EXPOSE 9092 9093 9094
+EXPOSE 9092 9093 9094 9404 9405
 # The launcher execs the JVM, so the stop signal reaches it.
 ENTRYPOINT ["/opt/runflat/bin/runflat"]
 CMD ["--help"]

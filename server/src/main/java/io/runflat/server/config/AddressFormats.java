@@ -18,11 +18,16 @@ public final class AddressFormats {
 
     private static final Pattern NAME_PATTERN = Pattern.compile(NAME);
     private static final Pattern LISTENER_PATTERN = Pattern.compile(NAME + "://" + HOST_AND_PORT);
+    /** The empty group keeps the group numbers of the other patterns. */
+    private static final Pattern ENDPOINT_PATTERN = Pattern.compile("()" + HOST_AND_PORT);
+
     private static final Pattern VOTER_PATTERN = Pattern.compile("(\\d{1,9})@" + HOST_AND_PORT);
     private static final Pattern PROTOCOL_PATTERN =
             Pattern.compile(NAME + "\\s*:\\s*((?:SASL_)?(?:PLAINTEXT|SSL))", Pattern.CASE_INSENSITIVE);
 
     static final ValueFormat<String> LISTENER_NAME = new ValueFormat<>("a listener name", AddressFormats::parseName);
+    static final ValueFormat<Endpoint> ENDPOINT =
+            new ValueFormat<>("HOST:PORT", text -> getEndpoint(matchItem(ENDPOINT_PATTERN, text)));
     static final ValueFormat<List<String>> LISTENER_NAMES =
             ValueFormat.createList("listener names", AddressFormats::parseName, name -> name);
     static final ValueFormat<List<Map.Entry<String, Endpoint>>> LISTENERS =

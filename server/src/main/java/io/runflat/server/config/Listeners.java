@@ -18,7 +18,7 @@ public record Listeners(
         NavigableMap<String, Endpoint> bound, NavigableMap<String, Endpoint> advertised, String internalName) {
     static final String PLAINTEXT = "PLAINTEXT";
 
-    private static final String LOOPBACK_HOST = "127.0.0.1";
+    static final String LOOPBACK_HOST = "127.0.0.1";
 
     public Endpoint getInternalEndpoint() {
         return Objects.requireNonNull(advertised.get(internalName));

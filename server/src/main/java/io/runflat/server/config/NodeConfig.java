@@ -39,6 +39,10 @@ public final class NodeConfig {
         }
         listeners = getRole() == Role.BROKER ? validateBroker(machine) : validateController();
         security = new NodeSecurity(values, listeners, getRole(), warningHandler);
+        int metricsPort = findMetricsEndpoint().map(Endpoint::port).orElse(-1);
+        if (listeners.bound().values().stream().anyMatch(endpoint -> endpoint.port() == metricsPort)) {
+            throw values.createConflict(Settings.METRICS_LISTENER, "port " + metricsPort + " is also in listeners");
+        }
     }
 
     /** @throws ConfigException if the node cannot start with {@code entries} */
@@ -69,6 +73,16 @@ public final class NodeConfig {
 
     public NodeSecurity getSecurity() {
         return security;
+    }
+
+    public Optional<Endpoint> findMetricsEndpoint() {
+        return values.findValue(Settings.METRICS_LISTENER)
+                .map(endpoint ->
+                        endpoint.host().isEmpty() ? new Endpoint(Listeners.LOOPBACK_HOST, endpoint.port()) : endpoint);
+    }
+
+    public int getMaxMetricSeriesCount() {
+        return values.getValue(Settings.METRICS_MAX_SERIES);
     }
 
     public Optional<Path> findFaultControlFile() {

@@ -82,6 +82,18 @@ final class Settings {
             createChoice(List.of(SecurityProtocol.values()), ""),
             null,
             "Selects the inter-broker listener that is named after this protocol. Default: `PLAINTEXT`.");
+    static final Setting<Endpoint> METRICS_LISTENER = define(
+            "metrics.listener",
+            null,
+            AddressFormats.ENDPOINT,
+            null,
+            "Serves [metrics and health probes](monitoring.md) over HTTP, without authentication. An empty host is loopback.");
+    static final Setting<Integer> METRICS_MAX_SERIES = define(
+            "metrics.max.series",
+            BROKER,
+            createIntRange(0, 1_000_000),
+            10_000,
+            "The largest number of series of each metric that has a topic, partition or group label.");
     static final Setting<Path> FAULT_INJECTION_CONTROL_FILE = define(
             "fault.injection.control.file",
             null,

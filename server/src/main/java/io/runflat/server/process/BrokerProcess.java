@@ -35,7 +35,7 @@ final class BrokerProcess extends NodeProcess {
     private static final long VOLUME_QUERY_TIMEOUT_MS = 15_000;
 
     private final BrokerNodeConfig nodeConfig;
-    private final NettyEventLoop controlLoop = NettyEventLoop.start("control");
+    private final NettyEventLoop controlLoop = startMonitoredLoop("control");
     private final List<NettyEventLoop> shardLoops;
     private volatile @Nullable Components components;
 
@@ -45,7 +45,7 @@ final class BrokerProcess extends NodeProcess {
         super(config, fatalErrorHandler);
         nodeConfig = config.createBrokerNodeConfig();
         shardLoops = IntStream.range(0, nodeConfig.identity().shardCount())
-                .mapToObj(index -> NettyEventLoop.start("shard-" + index))
+                .mapToObj(index -> startMonitoredLoop("shard-" + index))
                 .toList();
     }
 
@@ -59,6 +59,10 @@ final class BrokerProcess extends NodeProcess {
                 node.getDirectories(),
                 List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())));
         Components started = new Components(node, kafkaServer);
+        monitor.ifPresent(metrics -> {
+            metrics.addAllocator("log", PooledByteBufAllocator.DEFAULT);
+            metrics.addBroker(node, kafkaServer);
+        });
         ConnectionCounter connections =
                 new ConnectionCounter(config.getSecurity().getClientConfig().limits(), Clock.SYSTEM);
         // Binding precedes registration, so a duplicate process fails before it can replace the running one.
@@ -92,7 +96,7 @@ final class BrokerProcess extends NodeProcess {
     }
 
     @Override
-    public void shutDown() {
+    void stopNode() {
         Components started = components;
         if (started != null) {
             waitForShutdownStep("hand over leadership", started.node().handOverLeadership(), HANDOVER_TIMEOUT_MS);

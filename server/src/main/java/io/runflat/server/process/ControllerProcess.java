@@ -21,14 +21,14 @@ final class ControllerProcess extends NodeProcess {
     private static final long CLOSE_TIMEOUT_MS = 5_000;
 
     /** Raft has its own loop, so that its heartbeats do not queue behind a large metadata change. */
-    private final NettyEventLoop raftLoop = NettyEventLoop.start("raft-network");
+    private final NettyEventLoop raftLoop = startMonitoredLoop("raft-network");
 
     private final RatisMetadataLog log;
     private final ControllerNode node;
 
     ControllerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
         super(config, fatalErrorHandler);
-        NettyEventLoop controllerLoop = NettyEventLoop.start("controller");
+        NettyEventLoop controllerLoop = startMonitoredLoop("controller");
         ControllerConfig controllerConfig = config.createControllerConfig();
         Path directory = config.getDirectories().getFirst();
         log = new RatisMetadataLog(
@@ -40,7 +40,13 @@ final class ControllerProcess extends NodeProcess {
                 error -> fatalErrorHandler.accept(Objects.requireNonNullElse(error.getMessage(), error.toString())));
         // Clients must not be able to predict the formation ID, from which the decoy salts of SCRAM are derived.
         node = new ControllerNode(
-                controllerConfig, controllerLoop, transport, log, new SecureRandom(), fatalErrorHandler);
+                controllerConfig,
+                controllerLoop,
+                transport,
+                monitor.map(metrics -> metrics.decorateLog(log)).orElse(log),
+                new SecureRandom(),
+                fatalErrorHandler);
+        monitor.ifPresent(metrics -> metrics.addController(node.getController(), controllerLoop));
     }
 
     @Override
@@ -59,7 +65,7 @@ final class ControllerProcess extends NodeProcess {
     }
 
     @Override
-    public void shutDown() {
+    void stopNode() {
         node.close();
         waitForShutdownStep("close the metadata log", log.getTerminationFuture(), CLOSE_TIMEOUT_MS);
     }

@@ -5,7 +5,9 @@ import io.runflat.common.file.FileSystem;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.fault.FaultInjector;
+import io.runflat.server.metrics.NodeMonitor;
 import io.runflat.storage.file.LocalFileSystem;
+import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
 import io.runflat.transport.netty.ThreadEventLoop;
 import java.io.IOException;
@@ -29,6 +31,7 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
 
     final NettyTransport transport;
     final ListenerBinder listenerBinder;
+    final Optional<NodeMonitor> monitor;
     private final Optional<FaultInjector> faultInjector;
 
     NodeProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
@@ -37,6 +40,8 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
         transport = new NettyTransport(
                 config.getClusterId(), networkAllocator, config.getSecurity().createInternalSecurity());
         listenerBinder = new ListenerBinder(config.getSecurity(), networkAllocator);
+        monitor = config.findMetricsEndpoint().map(endpoint -> new NodeMonitor(config, endpoint));
+        monitor.ifPresent(metrics -> metrics.addAllocator("network", networkAllocator));
         faultInjector = config.findFaultControlFile()
                 .map(file -> FaultInjector.start(file, ThreadEventLoop.start("fault-injection")));
     }
@@ -55,20 +60,38 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
      * @throws IOException if a listener cannot be bound or no data directory opens
      */
     public final void start() throws IOException {
+        // First, so that the probes answer during recovery.
+        if (monitor.isPresent()) {
+            monitor.get().bindListener();
+        }
         startNode();
+        monitor.ifPresent(NodeMonitor::markStarted);
         ProcessFiles.startMaintenance(ThreadEventLoop.start("program-files"));
     }
 
     /** Blocks for a bounded time, after which the process should exit. May run while {@link #start} blocks. */
-    public abstract void shutDown();
+    public final void shutDown() {
+        monitor.ifPresent(NodeMonitor::markShuttingDown);
+        stopNode();
+    }
 
     abstract void startNode() throws IOException;
 
+    abstract void stopNode();
+
+    final NettyEventLoop startMonitoredLoop(String threadName) {
+        NettyEventLoop loop = NettyEventLoop.start(threadName);
+        monitor.ifPresent(metrics -> metrics.addEventLoop(threadName, loop));
+        return loop;
+    }
+
     final FileSystem createFileSystem(Path dataDirectory) {
-        FileSystem fileSystem = new LocalFileSystem();
-        return faultInjector
-                .map(injector -> injector.decorateFileSystem(fileSystem, dataDirectory))
-                .orElse(fileSystem);
+        FileSystem local = new LocalFileSystem();
+        FileSystem faulty = faultInjector
+                .map(injector -> injector.decorateFileSystem(local, dataDirectory))
+                .orElse(local);
+        return monitor.map(metrics -> metrics.decorateFileSystem(faulty, dataDirectory))
+                .orElse(faulty);
     }
 
     final ControllerChannel decorateChannel(ControllerChannel channel) {

@@ -1,0 +1,94 @@
+package io.runflat.server.metrics;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.kafka.KafkaServer;
+import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.network.RequestMetrics;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.server.config.NodeConfig;
+import io.runflat.server.node.BrokerNode;
+import io.runflat.storage.DataDirectory;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The requests, directories and role of a broker. Reads only thread-safe state. */
+record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer) implements MetricSource {
+    private enum ReplicaState {
+        LEADER,
+        FOLLOWER,
+        OUT_OF_SYNC
+    }
+
+    /** A degraded or full directory leaves the broker ready: it still serves reads and redirects producers. */
+    Optional<String> findReadinessProblem() {
+        BrokerInfo broker = node.getLifecycle().getImage().brokers().get(config.getNodeId());
+        if (broker == null || broker.fenced()) {
+            return Optional.of("the broker is fenced");
+        }
+        boolean haveAllFailed =
+                node.getDirectories().stream().allMatch(directory -> directory.getHealth() == DirectoryHealth.FAILED);
+        return haveAllFailed ? Optional.of("every directory of log.dirs has failed") : Optional.empty();
+    }
+
+    @Override
+    public void collectMetrics(Scrape scrape) {
+        collectRequestMetrics(scrape);
+        config.getDirectories().forEach(path -> collectDirectoryMetrics(scrape, path));
+        ClusterImage image = node.getLifecycle().getImage();
+        scrape.addValue(Metric.METADATA_VERSION, image.version());
+        scrape.addFlag(
+                Metric.CONTROLLER_CONNECTED, node.getLifecycle().getActiveControllerId() != MetadataLog.NO_LEADER);
+        scrape.addCounts(
+                Metric.REPLICAS,
+                ReplicaState.class,
+                image.topics().values().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .filter(partition -> partition.replicas().contains(config.getNodeId()))
+                        .map(this::getReplicaState));
+    }
+
+    private ReplicaState getReplicaState(PartitionInfo partition) {
+        if (partition.leader() == config.getNodeId()) {
+            return ReplicaState.LEADER;
+        }
+        return partition.isr().contains(config.getNodeId()) ? ReplicaState.FOLLOWER : ReplicaState.OUT_OF_SYNC;
+    }
+
+    private void collectRequestMetrics(Scrape scrape) {
+        RequestMetrics requests = kafkaServer.getMetrics();
+        requests.forEachRequestLatency(
+                (api, latencies) -> scrape.addHistogram(Metric.REQUEST_DURATION_SECONDS, latencies, api));
+        requests.forEachProduceError((error, count) -> scrape.addValue(Metric.PRODUCE_ERRORS_TOTAL, count, error));
+        scrape.addHistogram(Metric.COMMIT_DURATION_SECONDS, requests.getCommitLatency());
+        scrape.addValue(Metric.PRODUCED_BYTES_TOTAL, requests.getProducedBytes());
+        scrape.addValue(Metric.FETCHED_BYTES_TOTAL, requests.getFetchedBytes());
+        scrape.addValue(Metric.CLIENT_CONNECTIONS, kafkaServer.getConnectionCount());
+        KafkaServerConfig limits = config.createKafkaServerConfig();
+        scrape.addValue(Metric.QUEUE_USED_BYTES, kafkaServer.getRequestMemoryBytes(), "requests");
+        scrape.addValue(Metric.QUEUE_USED_BYTES, kafkaServer.getResponseMemoryBytes(), "responses");
+        scrape.addValue(Metric.QUEUE_LIMIT_BYTES, limits.requestMemoryBytes(), "requests");
+        scrape.addValue(Metric.QUEUE_LIMIT_BYTES, limits.responseMemoryBytes(), "responses");
+    }
+
+    /** A directory that could not be opened counts as failed. */
+    private void collectDirectoryMetrics(Scrape scrape, Path path) {
+        Optional<DataDirectory> directory = node.getDirectories().stream()
+                .filter(candidate -> candidate.getPath().equals(path))
+                .findFirst();
+        DirectoryHealth health = directory.map(DataDirectory::getHealth).orElse(DirectoryHealth.FAILED);
+        for (DirectoryHealth state : DirectoryHealth.values()) {
+            scrape.addFlag(Metric.DIRECTORY_STATE, state == health, path, state);
+        }
+        scrape.addValue(
+                Metric.DIRECTORY_PINNED_BYTES,
+                directory.map(DataDirectory::getPinnedBytes).orElse(0L),
+                path);
+        scrape.addValue(
+                Metric.DIRECTORY_PINNED_LIMIT_BYTES,
+                config.createStorageConfig(/* volumeBytes= */ 0).memory().getPinnedLimitBytes(),
+                path);
+    }
+}

@@ -1,0 +1,83 @@
+package io.runflat.server.metrics;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.Controller;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import java.util.List;
+import java.util.Optional;
+
+/** The role of a controller and, while it is active, the state of the cluster. */
+record ControllerMetrics(Controller controller, EventLoop loop) implements MetricSource {
+    private enum BrokerState {
+        SERVING,
+        SHUTTING_DOWN,
+        FENCED
+    }
+
+    private enum PartitionState {
+        OFFLINE,
+        UNDER_MIN_ISR,
+        UNDER_REPLICATED,
+        HEALTHY
+    }
+
+    Optional<String> findReadinessProblem() {
+        return controller.getStatus().role() == ControllerStatus.Role.OUTDATED
+                ? Optional.of("a broker has newer metadata than this controller")
+                : Optional.empty();
+    }
+
+    @Override
+    public void collectMetrics(Scrape scrape) {
+        ControllerStatus status = controller.getStatus();
+        boolean isActive = status.role() == ControllerStatus.Role.ACTIVE;
+        scrape.addFlag(Metric.CONTROLLER_ACTIVE, isActive);
+        scrape.addValue(Metric.CONTROLLER_TERM, status.term());
+        scrape.addValue(Metric.METADATA_VERSION, status.metadataVersion());
+        if (isActive) {
+            scrape.queryLoop(loop, controller::getImage).ifPresent(image -> collectClusterMetrics(scrape, image));
+        }
+    }
+
+    private static void collectClusterMetrics(Scrape scrape, ClusterImage image) {
+        List<PartitionInfo> partitions = image.topics().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .toList();
+        scrape.addCounts(
+                Metric.CLUSTER_BROKERS,
+                BrokerState.class,
+                image.brokers().values().stream().map(ControllerMetrics::getBrokerState));
+        scrape.addCounts(
+                Metric.CLUSTER_PARTITIONS,
+                PartitionState.class,
+                partitions.stream().map(partition -> getPartitionState(image, partition)));
+        scrape.addValue(
+                Metric.CLUSTER_REASSIGNMENTS,
+                partitions.stream()
+                        .filter(partition -> !partition.targetReplicas().isEmpty())
+                        .count());
+    }
+
+    private static BrokerState getBrokerState(BrokerInfo broker) {
+        if (broker.fenced()) {
+            return BrokerState.FENCED;
+        }
+        return broker.shuttingDown() ? BrokerState.SHUTTING_DOWN : BrokerState.SERVING;
+    }
+
+    /** A replica that a reassignment is still adding does not make the partition under-replicated. */
+    private static PartitionState getPartitionState(ClusterImage image, PartitionInfo partition) {
+        if (partition.leader() == PartitionInfo.NO_BROKER) {
+            return PartitionState.OFFLINE;
+        }
+        if (partition.lacksWritableReplicas(brokerId -> image.brokers().get(brokerId))) {
+            return PartitionState.UNDER_MIN_ISR;
+        }
+        boolean lacksReplica = partition.isr().size()
+                < partition.replicas().size() - partition.addingReplicas().size();
+        return lacksReplica ? PartitionState.UNDER_REPLICATED : PartitionState.HEALTHY;
+    }
+}

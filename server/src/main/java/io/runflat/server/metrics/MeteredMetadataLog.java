@@ -1,0 +1,81 @@
+package io.runflat.server.metrics;
+
+import io.runflat.common.Clock;
+import io.runflat.common.LatencyHistogram;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.log.MetadataLog.Position;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Times the commits of a controller's own entries. Owned by the controller's loop, except for collection. */
+final class MeteredMetadataLog implements MetadataLog, MetricSource {
+    private final MetadataLog delegate;
+    private final Clock clock;
+    private final LatencyHistogram latencies = new LatencyHistogram();
+    /** The append times of the uncommitted entries of {@link #appendTerm}, which commit in this order. */
+    private final Queue<Long> appendTimesNanos = new ConcurrentLinkedQueue<>();
+
+    private long appendTerm;
+
+    MeteredMetadataLog(MetadataLog delegate, Clock clock) {
+        this.delegate = delegate;
+        this.clock = clock;
+    }
+
+    @Override
+    public void collectMetrics(Scrape scrape) {
+        Long oldestNanos = appendTimesNanos.peek();
+        scrape.addHistogram(Metric.METADATA_COMMIT_DURATION_SECONDS, latencies);
+        scrape.addValue(
+                Metric.METADATA_OLDEST_UNCOMMITTED_AGE_SECONDS,
+                oldestNanos == null ? 0 : Scrape.toSeconds(clock.getMonotonicNanos() - oldestNanos));
+    }
+
+    @Override
+    public void start(Listener listener) {
+        delegate.start(new Listener() {
+            @Override
+            public void onCommit(Position position, byte[] entry) {
+                if (position.term() == appendTerm && !appendTimesNanos.isEmpty()) {
+                    latencies.recordNanos(clock.getMonotonicNanos() - appendTimesNanos.remove());
+                }
+                listener.onCommit(position, entry);
+            }
+
+            @Override
+            public void onSnapshot(Position position, byte[] snapshot) {
+                listener.onSnapshot(position, snapshot);
+            }
+
+            @Override
+            public byte[] createSnapshot() {
+                return listener.createSnapshot();
+            }
+
+            @Override
+            public void onLeaderChange(long term, int leaderNodeId) {
+                if (term != appendTerm || leaderNodeId == NO_LEADER) {
+                    appendTimesNanos.clear();
+                }
+                listener.onLeaderChange(term, leaderNodeId);
+            }
+        });
+    }
+
+    @Override
+    public void append(long term, byte[] entry) {
+        appendTerm = term;
+        appendTimesNanos.add(clock.getMonotonicNanos());
+        delegate.append(term, entry);
+    }
+
+    @Override
+    public void addBrokerWitness(int brokerId, Position position) {
+        delegate.addBrokerWitness(brokerId, position);
+    }
+
+    @Override
+    public void close() {
+        delegate.close();
+    }
+}

@@ -1,0 +1,133 @@
+package io.runflat.server.metrics;
+
+import static io.runflat.server.config.Role.BROKER;
+import static io.runflat.server.config.Role.CONTROLLER;
+import static io.runflat.server.metrics.Metric.Type.COUNTER;
+import static io.runflat.server.metrics.Metric.Type.GAUGE;
+import static io.runflat.server.metrics.Metric.Type.HISTOGRAM;
+
+import io.runflat.server.config.Role;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The table of metrics, from which the endpoint's metadata and docs/monitoring.md come. */
+enum Metric {
+    NODE_INFO(null, GAUGE, "Always 1.", "role", "node_id", "cluster_id"),
+    READY(null, GAUGE, "1 if `/ready` succeeds."),
+    METADATA_VERSION(null, GAUGE, "The version of the metadata that the node has applied."),
+    EVENT_LOOP_DELAY_SECONDS(
+            null,
+            HISTOGRAM,
+            "How late a timer of an event loop ran. Includes garbage collection and waits for a CPU.",
+            "loop"),
+    OFF_HEAP_BYTES(
+            null, GAUGE, "Memory that the buffer allocators have reserved, for `log` data or the `network`.", "pool"),
+    CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS(null, GAUGE, "When the certificate of a TLS listener expires.", "listener"),
+    DISK_OPERATION_DURATION_SECONDS(
+            null,
+            HISTOGRAM,
+            "Latency of file operations: `wal_write` (synced), `write`, `sync`, `read` or `metadata`. Excludes a controller's log appends.",
+            "directory",
+            "operation"),
+    DISK_OLDEST_OPERATION_AGE_SECONDS(
+            null, GAUGE, "Age of the oldest unfinished file operation, or 0.", "directory", "operation"),
+    DISK_TRANSFERRED_BYTES_TOTAL(null, COUNTER, "Bytes of completed reads and writes.", "directory", "operation"),
+    DISK_USABLE_BYTES(null, GAUGE, "Free space of the volume, polled every 5 s.", "directory"),
+    DISK_CAPACITY_BYTES(null, GAUGE, "Size of the volume.", "directory"),
+    EVENTS_TOTAL(
+            null,
+            COUNTER,
+            "Executions of rare code paths, for diagnosis. The names may change in any release.",
+            "event"),
+    SCRAPE_INCOMPLETE(
+            null,
+            GAUGE,
+            "1 if series are missing because of the `series_limit` or an event loop's `timeout`.",
+            "reason"),
+    REQUEST_DURATION_SECONDS(
+            BROKER,
+            HISTOGRAM,
+            "Time from decoding a request to writing its response. Fetch, JoinGroup and SyncGroup include their intended wait.",
+            "api"),
+    COMMIT_DURATION_SECONDS(
+            BROKER, HISTOGRAM, "Time from appending a request's batches on one shard until all are committed."),
+    PRODUCE_ERRORS_TOTAL(BROKER, COUNTER, "Batches that were answered with an error.", "error"),
+    PRODUCED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of acknowledged batches."),
+    FETCHED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of batches in Fetch responses."),
+    CLIENT_CONNECTIONS(BROKER, GAUGE, "Open client connections."),
+    QUEUE_USED_BYTES(BROKER, GAUGE, "Memory of unprocessed `requests` and unsent `responses`.", "queue"),
+    QUEUE_LIMIT_BYTES(BROKER, GAUGE, "`queued.max.request.bytes` and `queued.max.response.bytes`.", "queue"),
+    DIRECTORY_STATE(
+            BROKER,
+            GAUGE,
+            "1 for the current one of `healthy`, `degraded`, `full` and `failed`.",
+            "directory",
+            "state"),
+    DIRECTORY_PINNED_BYTES(
+            BROKER,
+            GAUGE,
+            "The part of the memory budget that cannot be evicted: data that a disk or a follower still needs.",
+            "directory"),
+    DIRECTORY_PINNED_LIMIT_BYTES(BROKER, GAUGE, "The pinned memory at which writes are refused.", "directory"),
+    STORAGE_DAMAGE_TOTAL(BROKER, COUNTER, "Detections of damaged or lost data.", "kind"),
+    REPAIRED_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that were restored from another replica."),
+    CONTROLLER_CONNECTED(BROKER, GAUGE, "1 if the broker knows the active controller."),
+    REPLICAS(
+            BROKER,
+            GAUGE,
+            "Replicas that are assigned to the broker, as `leader`, `follower` in the ISR, or `out_of_sync`.",
+            "state"),
+    TOPIC_SIZE_BYTES(BROKER, GAUGE, "Size of the broker's replicas of a topic.", "topic"),
+    PARTITION_HIGH_WATERMARK(
+            BROKER, GAUGE, "The offset after the last committed record. Reported by the leader.", "topic", "partition"),
+    GROUP_COMMITTED_OFFSET(
+            BROKER, GAUGE, "A group's committed offset. Reported by its coordinator.", "group", "topic", "partition"),
+    CONTROLLER_ACTIVE(CONTROLLER, GAUGE, "1 on the active controller."),
+    CONTROLLER_TERM(CONTROLLER, GAUGE, "The Raft term."),
+    METADATA_COMMIT_DURATION_SECONDS(CONTROLLER, HISTOGRAM, "Time from proposing a metadata entry to its commit."),
+    METADATA_OLDEST_UNCOMMITTED_AGE_SECONDS(
+            CONTROLLER, GAUGE, "Age of the oldest proposed entry that has not committed, or 0."),
+    CLUSTER_BROKERS(
+            CONTROLLER,
+            GAUGE,
+            "Registered brokers that are `serving`, `shutting_down` or `fenced`. Active controller only.",
+            "state"),
+    CLUSTER_PARTITIONS(
+            CONTROLLER,
+            GAUGE,
+            "Partitions by their worst state: `offline`, `under_min_isr`, `under_replicated` or `healthy`. Active controller only.",
+            "state"),
+    CLUSTER_REASSIGNMENTS(CONTROLLER, GAUGE, "Partitions that are being reassigned. Active controller only."),
+    ISR_CHANGES_TOTAL(CONTROLLER, COUNTER, "Decisions to `shrink` or `expand` an ISR.", "change"),
+    LEADER_CHANGES_TOTAL(CONTROLLER, COUNTER, "Decisions that changed a partition's leader."),
+    FORCED_ELECTIONS_TOTAL(CONTROLLER, COUNTER, "Forced elections, which may lose records."),
+    STALE_REQUESTS_TOTAL(
+            CONTROLLER, COUNTER, "Control requests that were refused for an outdated epoch or topic ID.", "reason");
+
+    enum Type {
+        COUNTER,
+        GAUGE,
+        HISTOGRAM
+    }
+
+    /** Null for both roles. */
+    final @Nullable Role role;
+
+    final Type type;
+    final String help;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
+    final List<String> labelNames;
+
+    Metric(@Nullable Role role, Type type, String help, String... labelNames) {
+        this.role = role;
+        this.type = type;
+        this.help = help;
+        this.labelNames = List.of(labelNames);
+    }
+
+    String getName() {
+        return "runflat_" + name().toLowerCase(Locale.ROOT);
+    }
+}
