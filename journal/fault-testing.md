@@ -35,3 +35,23 @@ With both fixes and with shared WAL files, the load lasted 17 minutes and includ
 them three power losses of all brokers, then a wiped broker, an old broker disk, three isolations and two power losses of all
 nodes. The wipe and the old copy of a controller were skipped, because replicas were not in sync. All 16 histories passed, and
 916 deletions and recreations of a topic served no old record.
+
+## Gaps closed after those runs
+
+**A whole ISR that is cut off from the controllers** still served a deleted topic, and even acknowledged writes to it, since it
+cannot tell a partition from a controller outage. Options:
+
+| Option | Problem |
+|---|---|
+| Serve only under a controller's lease | Leaders must keep serving while no controller is up |
+| Refuse the deletion while an ISR is unreachable | The ISR can be cut off between the check and the commit, and a topic on lost brokers could never be deleted |
+| **Delete, but reserve the name** | A successor needs one member of each ISR to return, to be known dead, or to be unregistered |
+
+Without a successor, the old records are a stale read and not a wrong one. A creation that arrives while the brokers are still
+applying the deletion is deferred, because clients commonly poll until the topic is gone and then create it at once. The simulator
+had no check for this. With one, it finds the old behaviour at seed 617.
+
+**A controller exited on a full disk** and relied on its service manager. Ratis cannot continue after a failed write, so the
+process now closes it, waits for space, and runs the same recovery and start-up gate as after a restart. Refusing appends below a
+free-space threshold would not have sufficed, since another program can take the space between the check and the write. With
+all three controllers' ext4 volumes filled, a leader was elected 0.5 s after they rejoined.

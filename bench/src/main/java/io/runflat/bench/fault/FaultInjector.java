@@ -109,14 +109,7 @@ final class FaultInjector {
                 endDiskFault(fault);
                 cluster.startNodes(nodeIds);
             }
-            case FULL -> {
-                endDiskFault(fault);
-                // A controller may exit when it cannot write its log. A broker must stay up.
-                cluster.startNodes(cluster.getControllerIds().stream()
-                        .filter(nodeIds::contains)
-                        .toList());
-            }
-            case STALL, STALL_ALL, THROTTLE, COLD_CACHE -> endDiskFault(fault);
+            case STALL, STALL_ALL, THROTTLE, FULL, COLD_CACHE -> endDiskFault(fault);
         }
     }
 

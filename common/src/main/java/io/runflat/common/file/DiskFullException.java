@@ -7,4 +7,14 @@ public final class DiskFullException extends IOException {
     public DiskFullException(String message) {
         super(message);
     }
+
+    /** The JDK exposes ENOSPC and EDQUOT only through the C library's message. */
+    public static boolean isCauseOf(Throwable error) {
+        String message = String.valueOf(error.getMessage());
+        Throwable cause = error.getCause();
+        return error instanceof DiskFullException
+                || message.contains("No space left on device")
+                || message.contains("uota exceeded")
+                || (cause != null && isCauseOf(cause));
+    }
 }

@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import io.runflat.common.file.DiskFullException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -7,21 +8,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.util.function.CheckedRunnable;
 
-/** Holds a member's stop signal, and reports the first failure that precedes it as fatal. Thread-safe. */
+/** Holds a member's stop signal, and reports the first failure that precedes it. Thread-safe. */
 final class FailureReporter {
     private final Path directory;
-    private final Consumer<Throwable> fatalErrorHandler;
+    private final Consumer<Throwable> failureHandler;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private volatile boolean diskFull;
 
-    FailureReporter(Path directory, Consumer<Throwable> fatalErrorHandler) {
+    FailureReporter(Path directory, Consumer<Throwable> failureHandler) {
         this.directory = directory;
-        this.fatalErrorHandler = fatalErrorHandler;
+        this.failureHandler = failureHandler;
     }
 
-    void reportFailure(Throwable cause) {
-        if (requestStop()) {
+    synchronized void reportFailure(Throwable cause) {
+        if (!isStopping()) {
+            diskFull = DiskFullException.isCauseOf(cause);
+            requestStop();
             String description = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
-            fatalErrorHandler.accept(
+            failureHandler.accept(
                     new IOException("The metadata log in " + directory + " failed: " + description, cause));
         }
     }
@@ -38,11 +42,13 @@ final class FailureReporter {
         }
     }
 
-    /** Returns whether this is the first request. */
-    synchronized boolean requestStop() {
-        boolean first = !isStopping();
+    void requestStop() {
         stopSignal.countDown();
-        return first;
+    }
+
+    /** Returns whether the member stopped because its disk is full. */
+    boolean isDiskFull() {
+        return diskFull;
     }
 
     boolean isStopping() {

@@ -18,13 +18,13 @@ final class ListenerDispatcher {
 
     private final int nodeId;
     private final EventLoop loop;
-    private final MetadataLog.Listener listener;
+    private final DeduplicatingListener listener;
     private final FailureReporter failures;
     private final Semaphore commitPermits = new Semaphore(MAX_QUEUED_COMMITS);
     private long publishedTerm;
     private int publishedLeaderId = MetadataLog.NO_LEADER;
 
-    ListenerDispatcher(int nodeId, EventLoop loop, MetadataLog.Listener listener, FailureReporter failures) {
+    ListenerDispatcher(int nodeId, EventLoop loop, DeduplicatingListener listener, FailureReporter failures) {
         this.nodeId = nodeId;
         this.loop = loop;
         this.listener = listener;
@@ -45,12 +45,14 @@ final class ListenerDispatcher {
         submitEvent(() -> listener.onSnapshot(snapshot.position(), snapshot.state()));
     }
 
-    /** Blocks until the listener has encoded the state after all delivered entries. Null if the member stops first. */
-    byte @Nullable [] captureState() throws InterruptedIOException {
+    /** Blocks until the listener has encoded the state at {@code position}, the last delivered entry. Null if the member stops first, or is still replaying what the listener got before a restart. */
+    byte @Nullable [] captureState(Position position) throws InterruptedIOException {
         AtomicReference<byte[]> state = new AtomicReference<>();
         Semaphore completion = new Semaphore(0);
         submitEvent(() -> {
-            state.set(listener.createSnapshot());
+            if (listener.getDeliveredIndex() == position.index()) {
+                state.set(listener.createSnapshot());
+            }
             completion.release();
         });
         return acquirePermit(completion) ? state.get() : null;

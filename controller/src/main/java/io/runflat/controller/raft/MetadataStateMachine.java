@@ -98,7 +98,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex covered = getLastAppliedTermIndex();
-        byte[] state = dispatcher.captureState();
+        byte[] state = dispatcher.captureState(deliveredPosition);
         if (state == null) {
             return RaftLog.INVALID_LOG_INDEX;
         }

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the other members' requests on the network loop and runs them in order on one thread per lane. */
@@ -50,11 +51,12 @@ final class PeerServer {
         }
     }
 
-    void registerService(Transport transport) {
+    /** Connections outlive a restart of the member, so each request goes to the {@code currentServer}. */
+    static void registerService(Transport transport, EventLoop loop, Supplier<PeerServer> currentServer) {
         transport.registerService(PeerProtocol.SERVICE_NAME, loop, connection -> new ConnectionListener() {
             @Override
             public void onMessage(ByteBuf message) {
-                dispatchRequest(connection, PeerProtocol.REQUEST_CODEC.decode(message));
+                currentServer.get().dispatchRequest(connection, PeerProtocol.REQUEST_CODEC.decode(message));
             }
 
             @Override

@@ -30,7 +30,7 @@ final class QuorumMember {
     private static final long SHUTDOWN_STEP_TIMEOUT_MS = 500;
 
     private final QuorumConfig config;
-    private final Transport transport;
+
     private final Clock clock;
     private final StartupGate gate;
     private final ListenerDispatcher dispatcher;
@@ -62,7 +62,7 @@ final class QuorumMember {
             ListenerDispatcher dispatcher,
             FailureReporter failures) {
         this.config = config;
-        this.transport = transport;
+
         this.clock = networkLoop.getClock();
         this.gate = gate;
         this.dispatcher = dispatcher;
@@ -83,9 +83,13 @@ final class QuorumMember {
         }
     }
 
+    PeerServer getPeerServer() {
+        return peerServer;
+    }
+
     void runUntilStopped() throws IOException, InterruptedException {
         try (directory) {
-            peerServer.registerService(transport);
+
             MemberStatus recovered = directory.recoverStorage();
             storageState = recovered.storageState();
             statusSupplier = () -> new MemberStatus(
@@ -154,6 +158,7 @@ final class QuorumMember {
         try {
             while (!failures.waitForStop(POLL_INTERVAL_MS)) {
                 if (!division.getInfo().isAlive()) {
+                    directory.probeDisk();
                     throw new IOException("Ratis has shut down after an error; see the preceding log messages");
                 }
                 long nowMs = clock.getMonotonicMs();

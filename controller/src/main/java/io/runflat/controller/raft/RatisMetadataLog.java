@@ -2,24 +2,38 @@ package io.runflat.controller.raft;
 
 import io.runflat.common.Checks;
 import io.runflat.common.EventLoop;
+import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileSystem;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.transport.Transport;
+import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The metadata log on Apache Ratis. No method waits for the disk or for Ratis. */
 public final class RatisMetadataLog implements MetadataLog {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisMetadataLog.class);
+    private static final long FREE_SPACE_CHECK_INTERVAL_MS = 1_000;
+    private static final long MIN_FREE_BYTES = 16 << 20;
+
     private final QuorumConfig config;
     private final Transport transport;
     private final FileSystem fileSystem;
     private final EventLoop controllerLoop;
     private final EventLoop networkLoop;
-    private final StartupGate gate;
-    private final FailureReporter failures;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private boolean started;
+    private volatile StartupGate gate;
+    private volatile @Nullable FailureReporter failures;
+
     private volatile @Nullable QuorumMember member;
 
     /**
@@ -40,7 +54,7 @@ public final class RatisMetadataLog implements MetadataLog {
         this.controllerLoop = controllerLoop;
         this.networkLoop = networkLoop;
         gate = new StartupGate(config.voters().size());
-        failures = new FailureReporter(config.directory(), fatalErrorHandler);
+        this.fatalErrorHandler = fatalErrorHandler;
     }
 
     @Override
@@ -50,7 +64,7 @@ public final class RatisMetadataLog implements MetadataLog {
         Thread.ofPlatform()
                 .daemon()
                 .name("raft-" + config.nodeId() + "-supervisor")
-                .start(() -> runMember(listener));
+                .start(() -> superviseMembers(new DeduplicatingListener(listener)));
     }
 
     /** An entry above 32 MiB, or too many uncommitted entries, end the leadership of {@code term}. */
@@ -70,7 +84,11 @@ public final class RatisMetadataLog implements MetadataLog {
     /** Starts the shutdown, in which a leader transfers its leadership. The listener gets no further callback. */
     @Override
     public void close() {
-        failures.requestStop();
+        stopSignal.countDown();
+        FailureReporter currentFailures = failures;
+        if (currentFailures != null) {
+            currentFailures.requestStop();
+        }
         if (!started) {
             termination.complete(null);
         }
@@ -81,17 +99,73 @@ public final class RatisMetadataLog implements MetadataLog {
         return termination.copy();
     }
 
-    private void runMember(Listener listener) {
+    /** A full disk ends the member, because Ratis cannot continue after a failed write. A new one then recovers its files. */
+    private void superviseMembers(DeduplicatingListener listener) {
         try {
-            ListenerDispatcher dispatcher = new ListenerDispatcher(config.nodeId(), controllerLoop, listener, failures);
-            QuorumMember newMember =
-                    new QuorumMember(config, transport, fileSystem, networkLoop, gate, dispatcher, failures);
-            member = newMember;
-            newMember.runUntilStopped();
+            while (runMember(listener) && waitForFreeSpace()) {
+                gate = new StartupGate(config.voters().size());
+            }
         } catch (Throwable failure) {
-            failures.reportFailure(failure);
+            fatalErrorHandler.accept(failure);
         } finally {
             termination.complete(null);
         }
+    }
+
+    /** Returns whether the member ended because the disk is full. */
+    private boolean runMember(DeduplicatingListener listener) {
+        FailureReporter memberFailures =
+                new FailureReporter(config.directory(), failure -> handleFailure(failure, listener));
+        failures = memberFailures;
+        if (stopSignal.getCount() == 0) {
+            return false;
+        }
+        try {
+            ListenerDispatcher dispatcher =
+                    new ListenerDispatcher(config.nodeId(), controllerLoop, listener, memberFailures);
+            QuorumMember newMember =
+                    new QuorumMember(config, transport, fileSystem, networkLoop, gate, dispatcher, memberFailures);
+            boolean isFirstMember = member == null;
+            member = newMember;
+            if (isFirstMember) {
+                PeerServer.registerService(
+                        transport,
+                        networkLoop,
+                        () -> Objects.requireNonNull(member).getPeerServer());
+            }
+            newMember.runUntilStopped();
+        } catch (Throwable failure) {
+            memberFailures.reportFailure(failure);
+        }
+        return memberFailures.isDiskFull();
+    }
+
+    private void handleFailure(Throwable failure, DeduplicatingListener listener) {
+        if (DiskFullException.isCauseOf(failure)) {
+
+            // Ratis takes seconds to close, and a peer may lead sooner.
+            controllerLoop.execute(() -> {
+                if (stopSignal.getCount() > 0) {
+                    listener.clearLeader();
+                }
+            });
+            LOG.error(
+                    "{}. This controller rejoins the quorum once that volume has {} MiB free",
+                    failure.getMessage(),
+                    MIN_FREE_BYTES >> 20);
+        } else {
+            fatalErrorHandler.accept(failure);
+        }
+    }
+
+    /** Returns false if the log is closed first. */
+    private boolean waitForFreeSpace() throws IOException, InterruptedException {
+        while (!stopSignal.await(FREE_SPACE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+            if (!fileSystem.exists(config.directory())
+                    || fileSystem.getUsableBytes(config.directory()) >= MIN_FREE_BYTES) {
+                return true;
+            }
+        }
+        return false;
     }
 }

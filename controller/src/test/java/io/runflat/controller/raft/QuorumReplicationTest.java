@@ -156,12 +156,29 @@ class QuorumReplicationTest {
     }
 
     @Test
-    void fullDiskIsFatalForThatMemberOnly() throws Exception {
+    void leaderWithFullDiskResignsAndRejoinsWithoutRepeatingEntries() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember full = quorum.commitEntries(3);
+            full.setDiskState(DiskState.FULL);
+            full.appendEntry(full.getLeadership().term(), "unsynced", 100);
+            waitUntil("the resignation", () -> !full.isLeader());
+            quorum.commitEntries(1);
+
+            full.setDiskState(DiskState.HEALTHY);
+            quorum.assertConvergence();
+            assertThat(full.getFatalErrors()).isEmpty();
+        }
+    }
+
+    @Test
+    void failedDiskIsFatalForThatMemberOnly() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 3)) {
             quorum.startAllMembers();
             quorum.waitUntilIntact();
             TestMember failed = quorum.commitEntries(3);
-            failed.setDiskState(DiskState.FULL);
+            failed.setDiskState(DiskState.FAILED);
             failed.appendEntry(failed.getLeadership().term(), "unsynced", 100);
 
             waitUntil("the fatal error", () -> !failed.getFatalErrors().isEmpty());
@@ -169,7 +186,7 @@ class QuorumReplicationTest {
             assertThat(failed.getFatalErrors()).hasSize(1);
             assertThat(failed.getFatalErrors().getFirst())
                     .hasMessageContainingAll(
-                            quorum.getDirectory(failed.getNodeId()).toString(), "No space left");
+                            quorum.getDirectory(failed.getNodeId()).toString(), "Input/output error");
             quorum.commitEntries(1);
             quorum.startAllMembers();
             quorum.assertConvergence();

@@ -9,6 +9,7 @@ import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.storage.file.LocalFileSystem;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +23,8 @@ final class TestMember implements MetadataLog.Listener {
     enum DiskState {
         HEALTHY,
         STALLED,
-        FULL
+        FULL,
+        FAILED
     }
 
     record Leadership(long term, int leaderId) {}
@@ -153,7 +155,13 @@ final class TestMember implements MetadataLog.Listener {
                     while (diskState == DiskState.STALLED) {
                         Thread.sleep(10);
                     }
-                    if (diskState == DiskState.FULL) {
+                    if (diskState == DiskState.FAILED) {
+                        throw new IOException("Input/output error");
+                    }
+                    if (diskState == DiskState.FULL && !method.getName().equals("exists")) {
+                        if (method.getName().equals("getUsableBytes")) {
+                            return 0L;
+                        }
                         throw new DiskFullException("No space left on device");
                     }
                     try {

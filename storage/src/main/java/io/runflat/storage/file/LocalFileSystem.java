@@ -122,10 +122,7 @@ public final class LocalFileSystem implements FileSystem {
         return directory.toFile().getTotalSpace();
     }
 
-    /** The JDK exposes ENOSPC and EDQUOT only through the C library's message. */
     static IOException translateError(IOException error) {
-        String message = String.valueOf(error.getMessage());
-        boolean full = message.contains("No space left on device") || message.contains("uota exceeded");
-        return full ? new DiskFullException(message) : error;
+        return DiskFullException.isCauseOf(error) ? new DiskFullException(String.valueOf(error.getMessage())) : error;
     }
 }
