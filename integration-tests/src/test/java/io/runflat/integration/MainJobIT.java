@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Idempotent producers, three tail groups and a replay, through faults. The bench checks every record and offset. */
+/** Idempotent producers, three tail groups, a replay and topic churn, through faults. The bench checks every record and offset. */
 @Timeout(600)
 class MainJobIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -34,6 +34,7 @@ class MainJobIT {
                 "--warm-up=2s",
                 "--duration=15s",
                 "--replay-at=2s",
+                "--churn-topics=1",
                 "--fault=stall,node=1,at=2s,for=2s",
                 "--fault=kill,node=2,at=6s,for=2s",
                 "--history=" + historyFile);
@@ -42,6 +43,7 @@ class MainJobIT {
             RunReport report = scenario.runOnCluster(cluster, new PrintWriter(output));
             assertThat(report.verdict().hasPassed()).as("%s", output).isTrue();
             assertThat(report.traffic().failedCount()).as("%s", output).isZero();
+            assertThat(report.traffic().recreationCount()).as("%s", output).isPositive();
             TestCluster.assertNoNodeHasCrashed(cluster);
 
             cluster.killAllNodes();

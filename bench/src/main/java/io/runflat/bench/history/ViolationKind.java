@@ -22,6 +22,8 @@ public enum ViolationKind {
     LOST_RECORD,
     /** An unacknowledged record that a reader saw is no longer in the log. */
     VANISHED_RECORD,
+    /** A record of a deleted topic was read from a later topic of the same name. */
+    DELETED_RECORD,
     /** A group's offset is below its last acknowledged commit. */
     LOST_COMMIT,
     /** A group's offset is above everything that the group read. */

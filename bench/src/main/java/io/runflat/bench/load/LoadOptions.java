@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,22 @@ public final class LoadOptions {
             paramLabel = "N",
             description = "Replica count (default: 3, or the broker count if that is lower).")
     Optional<Short> replicationFactor = Optional.empty();
+
+    @Option(
+            names = "--replica-assignment",
+            paramLabel = "ID:ID:ID",
+            split = ",",
+            description = "Broker IDs of each partition, leader first. The list repeats up to --partitions.")
+    List<String> replicaAssignment = new ArrayList<>();
+
+    @Option(names = "--delete-topic", description = "Delete the topic after a run without violations.")
+    boolean deletesTopic;
+
+    @Option(
+            names = "--churn-topics",
+            paramLabel = "N",
+            description = "Further topics per shard that are created, checked and deleted in a loop (default: 0).")
+    int churnTopicCount;
 
     @Option(
             names = "--topic-property",
@@ -187,6 +204,19 @@ public final class LoadOptions {
         checkRange("--groups", groupCount, 0, 100);
         checkRange("--group-members", getMemberCount(), 1, getShardPartitionCount());
         checkRange("--replay-fetch-size", replayFetchBytes, 1, Units.GIB);
+        checkRange("--churn-topics", churnTopicCount, 0, 100);
+        for (String replicas : replicaAssignment) {
+            if (!replicas.matches("\\d{1,9}(:\\d{1,9})*")) {
+                throw new BenchException(
+                        "--replica-assignment needs broker IDs joined by ':', but got '" + replicas + "'");
+            }
+        }
+        if (!replicaAssignment.isEmpty() && replicationFactor.isPresent()) {
+            throw new BenchException("--replica-assignment excludes --replication-factor");
+        }
+        if (deletesTopic && historyFile.isPresent()) {
+            throw new BenchException("--delete-topic excludes --history, because 'bench verify' needs the topic");
+        }
         if (!(zipfExponent >= 0 && zipfExponent <= 10)) {
             throw new BenchException("--zipf-exponent must be between 0 and 10, but is " + zipfExponent);
         }
@@ -251,7 +281,18 @@ public final class LoadOptions {
 
     /** Returns the replica count of the topic on a cluster of {@code brokerCount} brokers. */
     public short getReplicationFactor(int brokerCount) {
-        return replicationFactor.orElse((short) Math.min(3, brokerCount));
+        return replicaAssignment.isEmpty()
+                ? replicationFactor.orElse((short) Math.min(3, brokerCount))
+                : (short) getAssignedReplicas(0).size();
+    }
+
+    /** Requires {@code --replica-assignment}. */
+    List<Integer> getAssignedReplicas(int partition) {
+        return Arrays.stream(replicaAssignment
+                        .get(partition % replicaAssignment.size())
+                        .split(":"))
+                .map(Integer::valueOf)
+                .toList();
     }
 
     RunReport.Load describeLoad() {

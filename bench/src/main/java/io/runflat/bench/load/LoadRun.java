@@ -56,12 +56,15 @@ public final class LoadRun {
             printer.printLine("Verifying every record and committed offset");
             activities.joinActivities();
             Verdict verdict = drainAndVerify(admin, producers, groups);
+            if (options.deletesTopic && verdict.hasPassed()) {
+                admin.deleteTopic(history.getSettings().topic());
+            }
             return new RunReport(
                     RunReport.FORMAT_VERSION,
                     options.describeLoad(),
                     List.of(options.shardIndex),
                     verdict,
-                    producers.summarizeTraffic(),
+                    producers.summarizeTraffic().withRecreationCount(activities.countRecreations()),
                     verdict.hasPassed() ? collector.summarizeMeasurements(activities) : null,
                     brokerCpuTime
                             .map(time -> Units.convertToSeconds(time.toNanos()))

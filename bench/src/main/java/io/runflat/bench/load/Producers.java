@@ -77,6 +77,7 @@ final class Producers implements AutoCloseable {
                 sumCounts(producer -> producer.failedCount.sum()),
                 sumCounts(producer -> producer.unsentCount.sum()),
                 retryCount,
+                0,
                 context.clients().getErrors());
     }
 

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** What happens beside the load at set times: faults, the windows of external faults, and the replay. */
+/** What happens beside the load at set times: faults, the windows of external faults, the replay and topic churn. */
 final class TimedActivities implements AutoCloseable {
     /** Shorter than the time that a removed follower stays outside the ISR. */
     private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(250);
@@ -27,6 +27,7 @@ final class TimedActivities implements AutoCloseable {
     private final RunClock clock;
     private final TopicAdmin admin;
     private final List<Future<?>> tasks = new ArrayList<>();
+    private final List<TopicChurn> churns = new ArrayList<>();
     private volatile double replayBytesPerSecond;
     private volatile @Nullable ClusterTimeline timeline;
 
@@ -51,6 +52,10 @@ final class TimedActivities implements AutoCloseable {
         if (!activities.isEmpty()) {
             activities.add(() -> observeCluster(control));
         }
+        for (int index = 0; index < options.churnTopicCount; index++) {
+            churns.add(new TopicChurn(context, admin, index));
+        }
+        churns.forEach(churn -> activities.add(churn::recreateTopics));
         activities.forEach(activity -> tasks.add(Tasks.startTask("activity-" + tasks.size(), activity)));
     }
 
@@ -69,6 +74,11 @@ final class TimedActivities implements AutoCloseable {
         return timeline == null
                 ? List.of()
                 : timeline.summarizeEffects(context.windows().listWindows());
+    }
+
+    /** Call after {@link #joinActivities}. */
+    long countRecreations() {
+        return churns.stream().mapToLong(TopicChurn::getRecreationCount).sum();
     }
 
     double getReplayBytesPerSecond() {

@@ -12,7 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -23,10 +26,15 @@ import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 
 /** The admin requests of a run. Queries are repeated on retriable errors until the timeout. Thread-safe. */
 final class TopicAdmin implements AutoCloseable {
@@ -54,10 +62,36 @@ final class TopicAdmin implements AutoCloseable {
         short replicaCount = options.getReplicationFactor(brokerCount);
         Map<String, String> config = new HashMap<>(options.topicProperties);
         config.putIfAbsent("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
-        NewTopic newTopic = new NewTopic(topic, partitionCount, replicaCount).configs(config);
+        NewTopic newTopic = options.replicaAssignment.isEmpty()
+                ? new NewTopic(topic, partitionCount, replicaCount)
+                : new NewTopic(
+                        topic,
+                        IntStream.range(0, partitionCount)
+                                .boxed()
+                                .collect(Collectors.toMap(partition -> partition, options::getAssignedReplicas)));
+        newTopic.configs(config);
         Tasks.waitForResult(
                 admin.createTopics(List.of(newTopic)).all(), clients.getTimeout(), "Creating topic " + topic);
         fetchEndOffsets();
+    }
+
+    /** Creates a topic that does not exist, with the cluster's default replica count. */
+    void createDefaultTopic(String name, int count) {
+        NewTopic newTopic = new NewTopic(name, Optional.of(count), Optional.empty());
+        runChange(
+                "Creating topic " + name,
+                TopicExistsException.class,
+                () -> admin.createTopics(List.of(newTopic)).all());
+    }
+
+    void deleteTopic(String name) {
+        Uuid topicId = describeTopics(Set.of(name)).iterator().next().topicId();
+        // By ID, so that a delayed attempt cannot delete a later topic of that name.
+        runChange(
+                "Deleting topic " + name,
+                UnknownTopicIdException.class,
+                () -> admin.deleteTopics(TopicCollection.ofTopicIds(List.of(topicId)))
+                        .all());
     }
 
     /** Returns the assignment, indexed by partition. A partition without a leader has leader ID -1. */
@@ -144,6 +178,20 @@ final class TopicAdmin implements AutoCloseable {
                         "Describing topics " + topics,
                         () -> admin.describeTopics(topics).allTopicNames())
                 .values();
+    }
+
+    /** An attempt whose response was lost may have been applied; the next one then fails with {@code repeatError}. */
+    private void runChange(
+            String description, Class<? extends Exception> repeatError, Supplier<KafkaFuture<Void>> change) {
+        runQuery(
+                description,
+                () -> change.get()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .exceptionallyCompose(error ->
+                                repeatError.isInstance(error instanceof CompletionException ? error.getCause() : error)
+                                        ? CompletableFuture.completedFuture(null)
+                                        : CompletableFuture.failedFuture(error)));
     }
 
     private <T> T runQuery(String description, Supplier<Future<T>> query) {

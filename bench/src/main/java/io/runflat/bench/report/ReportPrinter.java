@@ -68,6 +68,9 @@ public final class ReportPrinter {
         printLine(
                 "Messages: %,d acknowledged, %,d failed, %,d retried by the client",
                 traffic.acknowledgedCount(), traffic.failedCount(), traffic.retryCount());
+        if (traffic.recreationCount() > 0) {
+            printLine("Topics deleted, recreated and checked: %,d", traffic.recreationCount());
+        }
         if (traffic.unsentCount() > 0) {
             printLine(
                     "The rate was not sustained: %,d scheduled messages were not sent and have no latency",

@@ -8,6 +8,7 @@ import java.util.TreeMap;
  *
  * @param unsentCount scheduled messages that the producers had not reached when the run ended
  * @param retryCount record sends that the client repeated by itself
+ * @param recreationCount churn topics that were checked after a topic of the same name had been deleted
  * @param clientErrors errors that reached the application, by operation and exception class
  */
 public record Traffic(
@@ -15,6 +16,7 @@ public record Traffic(
         long failedCount,
         long unsentCount,
         long retryCount,
+        long recreationCount,
         Map<String, ClientError> clientErrors) {
     public record ClientError(long count, String firstMessage) {
         public ClientError mergeWith(ClientError other) {
@@ -26,6 +28,10 @@ public record Traffic(
         return clientErrors.values().stream().mapToLong(ClientError::count).sum();
     }
 
+    public Traffic withRecreationCount(long count) {
+        return new Traffic(acknowledgedCount, failedCount, unsentCount, retryCount, count, clientErrors);
+    }
+
     Traffic mergeWith(Traffic other) {
         Map<String, ClientError> errors = new TreeMap<>(clientErrors);
         other.clientErrors.forEach((name, error) -> errors.merge(name, error, ClientError::mergeWith));
@@ -34,6 +40,7 @@ public record Traffic(
                 failedCount + other.failedCount,
                 unsentCount + other.unsentCount,
                 retryCount + other.retryCount,
+                recreationCount + other.recreationCount,
                 errors);
     }
 }

@@ -62,7 +62,7 @@ class ComparisonOutputTest {
                 new RunReport.Load("keyed", 50, 1000, 12, 1, 2, 1),
                 List.of(0),
                 new Verdict(violationCounts, List.of(), 100, 0),
-                new Traffic(100, 0, 0, 0, Map.of()),
+                new Traffic(100, 0, 0, 0, 0, Map.of()),
                 violationCounts.isEmpty() ? MEASUREMENTS : null,
                 0.01,
                 1.5);

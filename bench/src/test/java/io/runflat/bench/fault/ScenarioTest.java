@@ -28,6 +28,10 @@ class ScenarioTest {
             --client-property=enable.idempotence=no  | enable.idempotence cannot be overridden
             --replay-at=30s                          | but --duration is 30 s
             --window=stall,node=all,at=1s            | --window needs broker IDs
+            --churn-topics=-1                        | --churn-topics must be between 0 and 100
+            --replica-assignment=1:2,3:x             | needs broker IDs joined by ':', but got '3:x'
+            --replica-assignment=1 --replication-factor=1 | excludes --replication-factor
+            --delete-topic --history=run.history     | --delete-topic excludes --history
             --fault=crash,node=1                     | Unknown fault 'crash'
             --fault=kill                             | needs node=
             --fault=kill,node=9                      | There is no node 9

@@ -45,7 +45,7 @@ class RunReportTest {
                 LOAD,
                 List.of(1),
                 failed,
-                new Traffic(1, 0, 0, 0, Map.of()),
+                new Traffic(1, 0, 0, 0, 0, Map.of()),
                 null,
                 null,
                 null);
@@ -91,7 +91,7 @@ class RunReportTest {
                 LOAD,
                 List.of(index),
                 new Verdict(Map.of(), List.of(), sampleCount, 0),
-                new Traffic(sampleCount, 0, 0, 0, Map.of()),
+                new Traffic(sampleCount, 0, 0, 0, 0, Map.of()),
                 measurements,
                 null,
                 null);
