@@ -10,6 +10,7 @@ import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
 import io.runflat.replication.Partition;
@@ -34,22 +35,26 @@ final class GroupCoordinator {
     private static final long READ_RETRY_DELAY_MS = 1_000;
 
     private final GroupConfig config;
+    private final GroupMemory memory;
     private final Shard shard;
     private final EventLoop loop;
     private final Partition partition;
     private final RandomGenerator random;
     private final LogReplayer replayer;
     private final LogWriter writer;
+    private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
     private boolean refreshScheduled;
     private int replayedForcedElectionEpoch = -1;
 
-    GroupCoordinator(GroupConfig config, Shard shard, Partition partition, RandomGenerator random) {
+    GroupCoordinator(GroupConfig config, GroupMemory memory, Shard shard, Partition partition, RandomGenerator random) {
         this.config = config;
+        this.memory = memory;
         this.shard = shard;
         this.loop = shard.getLoop();
         this.partition = partition;
         this.random = random;
+        this.storeMemory = memory.reserveBytes(0);
         this.replayer = new LogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
     }
@@ -59,6 +64,7 @@ final class GroupCoordinator {
         partition.addListener(() -> {
             refreshState();
             if (partition.isClosed()) {
+                storeMemory.releaseBytes();
                 onClosed.run();
             }
         });
@@ -145,6 +151,7 @@ final class GroupCoordinator {
             replayer.restartReplay();
         }
         Progress progress = replayer.replayStep();
+        storeMemory.setBytes(replayer.getStore().getHeapBytes());
         switch (progress) {
             case CAUGHT_UP, READ_PENDING -> {}
             case MORE_AVAILABLE -> scheduleRefresh(0);
@@ -174,11 +181,11 @@ final class GroupCoordinator {
                 "Coordinating offsets topic partition {} in leader epoch {}",
                 partition.getId().index(),
                 leaderEpoch);
-        LiveGroups groups = new LiveGroups(config, loop, random, replayer, writer);
+        LiveGroups groups = new LiveGroups(config, memory, loop, random, replayer, writer);
         return new Leadership(
                 leaderEpoch,
                 groups,
-                new OffsetManager(config, shard, replayer, writer, groups),
+                new OffsetManager(config, memory, shard, replayer, writer, groups),
                 new LogTrimmer(partition, loop, config, replayer, writer, this::refreshState),
                 loop.schedulePeriodic(
                         config.retentionCheckIntervalMs(),

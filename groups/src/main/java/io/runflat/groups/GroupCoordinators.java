@@ -8,6 +8,7 @@ import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
 import io.runflat.groups.model.ItemErrors;
@@ -34,11 +35,13 @@ import java.util.random.RandomGenerator;
 public final class GroupCoordinators {
     private final Shards shards;
     private final OffsetsTopic offsetsTopic;
+    private final GroupMemory memory;
     private final List<ShardCoordinators> coordinatorsByShard = new ArrayList<>();
 
-    private GroupCoordinators(Shards shards, OffsetsTopic offsetsTopic) {
+    private GroupCoordinators(Shards shards, OffsetsTopic offsetsTopic, GroupMemory memory) {
         this.shards = shards;
         this.offsetsTopic = offsetsTopic;
+        this.memory = memory;
     }
 
     /**
@@ -52,15 +55,22 @@ public final class GroupCoordinators {
             Shards shards,
             ControllerChannel controller,
             RandomGenerator random) {
-        GroupCoordinators result =
-                new GroupCoordinators(shards, new OffsetsTopic(config, topicDefaults, shards, controller));
+        GroupCoordinators result = new GroupCoordinators(
+                shards,
+                new OffsetsTopic(config, topicDefaults, shards, controller),
+                new GroupMemory(config.memoryBytes()));
         for (Shard shard : shards.getShards()) {
             ShardCoordinators coordinators =
-                    new ShardCoordinators(config, shard, new SplittableRandom(random.nextLong()));
+                    new ShardCoordinators(config, result.memory, shard, new SplittableRandom(random.nextLong()));
             result.coordinatorsByShard.add(coordinators);
             shard.getLoop().execute(coordinators::start);
         }
         return result;
+    }
+
+    /** The estimated heap that counts against {@code group.memory.bytes}. */
+    public long getMemoryBytes() {
+        return memory.getUsedBytes();
     }
 
     /** Returns one lookup per group ID, in order. Creates the offsets topic if it does not exist. */

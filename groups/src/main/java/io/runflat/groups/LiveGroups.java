@@ -2,6 +2,7 @@ package io.runflat.groups;
 
 import io.runflat.common.EventLoop;
 import io.runflat.groups.log.GroupStore;
+import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
 import io.runflat.groups.log.LogReplayer;
 import io.runflat.groups.log.LogWriter;
@@ -12,6 +13,7 @@ import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
@@ -40,9 +42,15 @@ final class LiveGroups {
     private final GroupContext context;
 
     /** Requires a replayer that is caught up, as do all requests. */
-    LiveGroups(GroupConfig config, EventLoop loop, RandomGenerator random, LogReplayer replayer, LogWriter writer) {
+    LiveGroups(
+            GroupConfig config,
+            GroupMemory memory,
+            EventLoop loop,
+            RandomGenerator random,
+            LogReplayer replayer,
+            LogWriter writer) {
         this.replayer = replayer;
-        this.context = new GroupContext(config, loop, random, writer, this::removeGroup);
+        this.context = new GroupContext(config, memory, loop, random, writer, this::removeGroup);
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             if (!stored.getMembership().members().isEmpty()) {
                 groups.put(stored.getId(), new Group(stored.getMembership(), context));
@@ -65,6 +73,11 @@ final class LiveGroups {
                 || sessionTimeoutMs > context.config().maxSessionTimeoutMs()) {
             callback.accept(JoinResult.createFailure(
                     GroupError.INVALID_SESSION_TIMEOUT, request.member().memberId()));
+        } else if (!hasGroup(request.groupId())
+                && !context.memory()
+                        .admitGrowth(
+                                HeapEstimates.estimateMember(request.member().instanceId(), request.profile()), true)) {
+            callback.accept(JoinResult.createFailure(GroupError.GROUP_MAX_SIZE_REACHED, ""));
         } else {
             groups.computeIfAbsent(request.groupId(), this::createGroup).processJoin(request, callback);
         }

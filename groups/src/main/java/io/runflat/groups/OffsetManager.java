@@ -16,6 +16,7 @@ import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
@@ -39,13 +40,21 @@ final class OffsetManager {
     private static final int MAX_EXPIRED_OFFSETS_PER_GROUP = 50_000;
 
     private final GroupConfig config;
+    private final GroupMemory memory;
     private final Shard shard;
     private final LogReplayer replayer;
     private final LogWriter writer;
     private final LiveGroups liveGroups;
 
-    OffsetManager(GroupConfig config, Shard shard, LogReplayer replayer, LogWriter writer, LiveGroups liveGroups) {
+    OffsetManager(
+            GroupConfig config,
+            GroupMemory memory,
+            Shard shard,
+            LogReplayer replayer,
+            LogWriter writer,
+            LiveGroups liveGroups) {
         this.config = config;
+        this.memory = memory;
         this.shard = shard;
         this.replayer = replayer;
         this.writer = writer;
@@ -71,10 +80,24 @@ final class OffsetManager {
         if (accepted.isEmpty()) {
             callback.accept(new ItemErrors<>(GroupError.NONE, refused));
         } else {
-            writer.writeChange(
+            writeCommit(
                     new OffsetCommit(request.groupId(), accepted),
                     error -> callback.accept(new ItemErrors<>(error, refused)));
         }
+    }
+
+    /** The growth is reserved until the store has it, so that concurrent commits cannot pass the limit together. */
+    private void writeCommit(OffsetCommit commit, Consumer<GroupError> callback) {
+        long growthBytes = StoredGroup.estimateGrowth(replayer.getStore().findGroup(commit.groupId()), commit);
+        if (!memory.admitGrowth(growthBytes, !liveGroups.hasGroup(commit.groupId()))) {
+            callback.accept(GroupError.MESSAGE_TOO_LARGE);
+            return;
+        }
+        GroupMemory.Reservation growth = memory.reserveBytes(Math.max(growthBytes, 0));
+        writer.writeChange(commit, error -> {
+            growth.releaseBytes();
+            callback.accept(error);
+        });
     }
 
     GroupOffsets getOffsets(String groupId) {

@@ -4,6 +4,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupPosition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class ShardCoordinators {
     private final SortedMap<PartitionId, GroupCoordinator> coordinators = new TreeMap<>();
     private final GroupConfig config;
+    private final GroupMemory memory;
     private final Shard shard;
     private final RandomGenerator random;
 
-    ShardCoordinators(GroupConfig config, Shard shard, RandomGenerator random) {
+    ShardCoordinators(GroupConfig config, GroupMemory memory, Shard shard, RandomGenerator random) {
         this.config = config;
+        this.memory = memory;
         this.shard = shard;
         this.random = random;
     }
@@ -57,7 +60,7 @@ final class ShardCoordinators {
 
     private void addReplica(Partition partition) {
         if (partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            GroupCoordinator coordinator = new GroupCoordinator(config, shard, partition, random);
+            GroupCoordinator coordinator = new GroupCoordinator(config, memory, shard, partition, random);
             coordinators.put(partition.getId(), coordinator);
             coordinator.start(() -> coordinators.remove(partition.getId(), coordinator));
         }

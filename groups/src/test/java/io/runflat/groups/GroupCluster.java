@@ -48,6 +48,7 @@ public final class GroupCluster {
     static final int INITIAL_DELAY_MS = 250;
     static final int MAX_GROUP_SIZE = 3;
     static final int SNAPSHOT_MIN_BYTES = 4_096;
+    static final int MEMORY_BYTES = 8 << 20;
     private static final GroupConfig CONFIG = new GroupConfig(
             1,
             3,
@@ -59,6 +60,7 @@ public final class GroupCluster {
             6_000,
             60_000,
             MAX_GROUP_SIZE,
+            MEMORY_BYTES,
             SNAPSHOT_MIN_BYTES);
 
     final SimulationScheduler scheduler;

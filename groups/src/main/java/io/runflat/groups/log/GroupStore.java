@@ -23,6 +23,7 @@ public final class GroupStore {
     private static final int OFFSETS_PER_EXPORTED_CHANGE = 64;
 
     private final SortedMap<String, StoredGroup> groups = new TreeMap<>();
+    private long heapBytes;
 
     GroupStore() {}
 
@@ -34,7 +35,23 @@ public final class GroupStore {
         return Collections.unmodifiableCollection(groups.values());
     }
 
+    /** An estimate for all groups. */
+    public long getHeapBytes() {
+        return heapBytes;
+    }
+
     void applyChange(GroupChange change) {
+        heapBytes -= getHeapBytes(change.groupId());
+        changeGroup(change);
+        heapBytes += getHeapBytes(change.groupId());
+    }
+
+    private long getHeapBytes(String groupId) {
+        StoredGroup group = groups.get(groupId);
+        return group == null ? 0 : group.getHeapBytes();
+    }
+
+    private void changeGroup(GroupChange change) {
         String groupId = change.groupId();
         boolean createsGroup = change instanceof Membership || change instanceof OffsetCommit;
         StoredGroup group = createsGroup ? groups.computeIfAbsent(groupId, StoredGroup::new) : groups.get(groupId);

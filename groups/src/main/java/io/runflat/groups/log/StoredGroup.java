@@ -16,14 +16,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The committed state of one group. Only log replay changes it. */
 public final class StoredGroup {
     private final NavigableMap<PartitionId, StoredOffset> offsets = new TreeMap<>();
     private Membership membership;
+    private long heapBytes;
 
     StoredGroup(String groupId) {
         membership = createInitialMembership(groupId);
+        heapBytes = HeapEstimates.estimateMembership(membership);
     }
 
     /** The membership of a group that no member has joined. */
@@ -47,7 +50,23 @@ public final class StoredGroup {
         return offsets.isEmpty() && membership.members().isEmpty();
     }
 
+    /** Returns by how much {@code commit} would raise the heap of {@code group}, which is null if it does not exist. */
+    public static long estimateGrowth(@Nullable StoredGroup group, OffsetCommit commit) {
+        long growthBytes =
+                group == null ? HeapEstimates.estimateMembership(createInitialMembership(commit.groupId())) : 0;
+        for (StoredOffset offset : commit.offsets()) {
+            StoredOffset previous = group == null ? null : group.offsets.get(offset.partitionId());
+            growthBytes += HeapEstimates.estimateOffset(offset) - HeapEstimates.estimateOffset(previous);
+        }
+        return growthBytes;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
     void setMembership(Membership membership) {
+        heapBytes += HeapEstimates.estimateMembership(membership) - HeapEstimates.estimateMembership(this.membership);
         this.membership = membership;
     }
 
@@ -64,30 +83,37 @@ public final class StoredGroup {
                 }
             }
         }
-        membership = new Membership(
+        setMembership(new Membership(
                 getId(),
                 membership.generation(),
                 membership.protocolType(),
                 membership.protocolName(),
                 leaderId,
                 members,
-                membership.timestampMs());
+                membership.timestampMs()));
     }
 
     void commitOffsets(OffsetCommit commit) {
-        commit.offsets().forEach(offset -> offsets.put(offset.partitionId(), offset));
+        for (StoredOffset offset : commit.offsets()) {
+            StoredOffset previous = offsets.put(offset.partitionId(), offset);
+            heapBytes += HeapEstimates.estimateOffset(offset) - HeapEstimates.estimateOffset(previous);
+        }
     }
 
     void deleteOffsets(OffsetDeletion deletion) {
-        deletion.partitions().forEach(offsets::remove);
+        deletion.partitions().forEach(this::removeOffset);
     }
 
     void expireOffsets(Expiration expiration) {
         for (ExpiredOffset expired : expiration.offsets()) {
             StoredOffset current = offsets.get(expired.partitionId());
             if (current != null && current.commitTimestampMs() == expired.commitTimestampMs()) {
-                offsets.remove(expired.partitionId());
+                removeOffset(expired.partitionId());
             }
         }
+    }
+
+    private void removeOffset(PartitionId partitionId) {
+        heapBytes -= HeapEstimates.estimateOffset(offsets.remove(partitionId));
     }
 }

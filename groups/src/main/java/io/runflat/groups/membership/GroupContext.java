@@ -3,6 +3,7 @@ package io.runflat.groups.membership;
 import io.runflat.common.EventLoop;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.groups.model.GroupMemory;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -12,4 +13,9 @@ import java.util.random.RandomGenerator;
  * @param onUnused receives a group that holds no state beyond what is committed, and closes it
  */
 public record GroupContext(
-        GroupConfig config, EventLoop loop, RandomGenerator random, LogWriter writer, Consumer<Group> onUnused) {}
+        GroupConfig config,
+        GroupMemory memory,
+        EventLoop loop,
+        RandomGenerator random,
+        LogWriter writer,
+        Consumer<Group> onUnused) {}

@@ -1,6 +1,7 @@
 package io.runflat.groups.membership;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupState;
@@ -32,7 +33,7 @@ final class JoinProcessor {
         String memberId = identity.memberId();
         String instanceId = identity.instanceId();
         Member known = memberId.isEmpty() ? members.findByInstanceId(instanceId) : members.findByIdentity(identity);
-        if (!hasCapacity(known)) {
+        if (!hasCapacity(known) || !admitGrowth(request, known)) {
             rebalancer.getPendingIds().removeId(memberId);
             callback.accept(JoinResult.createFailure(GroupError.GROUP_MAX_SIZE_REACHED, ""));
         } else if (!isCompatible(request)) {
@@ -62,6 +63,13 @@ final class JoinProcessor {
         }
         return (known != null && known.isAwaitingJoin())
                 || members.findMatching(Member::isAwaitingJoin).size() < maxGroupSize;
+    }
+
+    private boolean admitGrowth(JoinRequest request, @Nullable Member known) {
+        String instanceId = request.member().instanceId();
+        long knownBytes = known == null ? 0 : HeapEstimates.estimateMember(instanceId, known.getProfile());
+        return context.memory()
+                .admitGrowth(HeapEstimates.estimateMember(instanceId, request.profile()) - knownBytes, false);
     }
 
     private boolean isCompatible(JoinRequest request) {

@@ -1,8 +1,9 @@
 package io.runflat.groups.membership;
 
-import io.runflat.common.EventLoop;
+import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.StoredMember;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupProtocol;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberDescription;
@@ -24,6 +25,7 @@ final class Member {
     private final MemberIdentity identity;
     private final Timeout sessionTimeout;
     private final Consumer<Member> onExpired;
+    private final GroupMemory.Reservation memory;
     private MemberProfile profile;
     private byte[] assignment = NO_BYTES;
     private boolean inFirstJoin;
@@ -31,11 +33,12 @@ final class Member {
     private @Nullable Consumer<JoinResult> joinCallback;
     private @Nullable Consumer<SyncResult> syncCallback;
 
-    Member(MemberIdentity identity, MemberProfile profile, EventLoop loop, Consumer<Member> onExpired) {
+    Member(MemberIdentity identity, MemberProfile profile, GroupContext context, Consumer<Member> onExpired) {
         this.identity = identity;
         this.profile = profile;
-        this.sessionTimeout = new Timeout(loop);
+        this.sessionTimeout = new Timeout(context.loop());
         this.onExpired = onExpired;
+        this.memory = context.memory().reserveBytes(estimateHeapBytes());
         renewSession();
     }
 
@@ -58,6 +61,7 @@ final class Member {
 
     void setAssignment(byte[] assignment) {
         this.assignment = assignment;
+        memory.setBytes(estimateHeapBytes());
     }
 
     /** Returns whether the member has not yet sent its sync request for the current generation. */
@@ -99,6 +103,7 @@ final class Member {
     /** Only {@link Members} calls this, because it counts the supporters of each protocol. */
     void setProfile(MemberProfile profile) {
         this.profile = profile;
+        memory.setBytes(estimateHeapBytes());
     }
 
     /** A member cannot send heartbeats while it waits for a response, so its session does not expire then. */
@@ -155,6 +160,7 @@ final class Member {
         completeJoin(JoinResult.createFailure(error, error == GroupError.UNKNOWN_MEMBER_ID ? "" : getId()));
         completeSync(SyncResult.createFailure(error));
         sessionTimeout.cancelTask();
+        memory.releaseBytes();
     }
 
     MemberDescription createDescription(byte[] metadata, byte[] describedAssignment) {
@@ -163,5 +169,9 @@ final class Member {
 
     StoredMember toStoredMember() {
         return new StoredMember(identity, profile, assignment);
+    }
+
+    private long estimateHeapBytes() {
+        return HeapEstimates.estimateMember(identity.instanceId(), profile) + assignment.length;
     }
 }

@@ -2,6 +2,8 @@ package io.runflat.groups.membership;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
+import io.runflat.groups.log.HeapEstimates;
+import io.runflat.groups.model.GroupMemory;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -13,9 +15,11 @@ final class PendingMemberIds {
     private final SequencedMap<String, ScheduledTask> expirations = new LinkedHashMap<>();
     private final EventLoop loop;
     private final Runnable onExpired;
+    private final GroupMemory.Reservation memory;
 
-    PendingMemberIds(EventLoop loop, Runnable onExpired) {
-        this.loop = loop;
+    PendingMemberIds(GroupContext context, Runnable onExpired) {
+        this.loop = context.loop();
+        this.memory = context.memory().reserveBytes(0);
         this.onExpired = onExpired;
     }
 
@@ -29,8 +33,10 @@ final class PendingMemberIds {
         }
         expirations.put(memberId, loop.scheduleMs(timeoutMs, () -> {
             expirations.remove(memberId);
+            updateMemory();
             onExpired.run();
         }));
+        updateMemory();
     }
 
     /** Returns whether {@code memberId} was pending. */
@@ -38,6 +44,7 @@ final class PendingMemberIds {
         ScheduledTask expiration = expirations.remove(memberId);
         if (expiration != null) {
             expiration.cancel();
+            updateMemory();
         }
         return expiration != null;
     }
@@ -45,5 +52,10 @@ final class PendingMemberIds {
     void removeAll() {
         expirations.values().forEach(ScheduledTask::cancel);
         expirations.clear();
+        updateMemory();
+    }
+
+    private void updateMemory() {
+        memory.setBytes((long) expirations.size() * HeapEstimates.MEMBER_BYTES);
     }
 }

@@ -1,9 +1,11 @@
 package io.runflat.groups.membership;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.Membership;
 import io.runflat.groups.log.LogEntry.StoredMember;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberDescription;
@@ -37,6 +39,7 @@ final class Rebalancer {
     private final Runnable onUnused;
     private final Members members = new Members();
     private final PendingMemberIds pendingIds;
+    private final GroupMemory.Reservation memory;
 
     /** Ends the current phase: the initial delay, the joins, the syncs, or the wait to write an empty group again. */
     private final Timeout phaseTimeout;
@@ -51,18 +54,23 @@ final class Rebalancer {
     private boolean assignmentReceived;
     private boolean emptyStateCommitted = true;
 
+    /** The estimated heap that the last written membership takes in the store. */
+    private long writtenBytes;
+
     /** Continues from {@code stored}, with a fresh session for each member. */
     Rebalancer(Membership stored, GroupContext context, Runnable onUnused) {
         this.groupId = stored.groupId();
         this.context = context;
         this.onUnused = onUnused;
-        this.pendingIds = new PendingMemberIds(context.loop(), this::advanceState);
+        this.pendingIds = new PendingMemberIds(context, this::advanceState);
         this.phaseTimeout = new Timeout(context.loop());
         this.state = stored.members().isEmpty() ? GroupState.EMPTY : GroupState.STABLE;
         this.generation = stored.generation();
         this.protocolType = stored.protocolType();
         this.protocolName = stored.protocolName();
         this.leaderId = stored.leaderId();
+        this.writtenBytes = HeapEstimates.estimateMembership(stored);
+        this.memory = context.memory().reserveBytes(estimateHeapBytes());
         for (StoredMember member : stored.members()) {
             addMember(member.identity(), member.profile()).setAssignment(member.assignment());
         }
@@ -104,6 +112,7 @@ final class Rebalancer {
     Member addNewMember(MemberIdentity identity, MemberProfile profile, String memberProtocolType) {
         Member member = addMember(identity, profile);
         protocolType = memberProtocolType;
+        memory.setBytes(estimateHeapBytes());
         joinedDuringDelay = true;
         prepareRebalance("member " + identity.memberId() + " joined");
         return member;
@@ -181,6 +190,9 @@ final class Rebalancer {
             } else {
                 CodeProbes.recordHit("groups.assignment_write_failed");
                 failSyncs(error);
+                if (error == GroupError.MESSAGE_TOO_LARGE) {
+                    members.getAll().forEach(member -> member.setAssignment(Member.NO_BYTES));
+                }
                 prepareRebalance("writing the assignment failed with " + error);
             }
         });
@@ -190,10 +202,21 @@ final class Rebalancer {
         List<StoredMember> stored =
                 members.getAll().stream().map(Member::toStoredMember).toList();
         long nowMs = context.loop().getClock().getWallClockMs();
-        context.writer()
-                .writeChange(
-                        new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, nowMs),
-                        callback);
+        Membership membership =
+                new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, nowMs);
+        long heapBytes = HeapEstimates.estimateMembership(membership);
+        if (!stored.isEmpty() && !context.memory().admitGrowth(heapBytes - writtenBytes, false)) {
+            context.loop().execute(() -> callback.accept(GroupError.MESSAGE_TOO_LARGE));
+            return;
+        }
+        GroupMemory.Reservation growth = context.memory().reserveBytes(Math.max(heapBytes - writtenBytes, 0));
+        context.writer().writeChange(membership, error -> {
+            growth.releaseBytes();
+            if (error == GroupError.NONE) {
+                writtenBytes = heapBytes;
+            }
+            callback.accept(error);
+        });
     }
 
     /** Gives the member list to {@code member} only if its ID is {@code reportedLeaderId}. */
@@ -223,15 +246,20 @@ final class Rebalancer {
         state = GroupState.DEAD;
         phaseTimeout.cancelTask();
         pendingIds.removeAll();
+        memory.releaseBytes();
         members.findMatching(_ -> true).forEach(member -> members.removeMember(member, GroupError.NOT_COORDINATOR));
+    }
+
+    /** Excludes the members. The collections and timers of a group take about as much as one member. */
+    private long estimateHeapBytes() {
+        return HeapEstimates.MEMBER_BYTES
+                + HeapEstimates.estimateText(groupId)
+                + HeapEstimates.estimateText(protocolType);
     }
 
     private Member addMember(MemberIdentity identity, MemberProfile profile) {
         Member member = new Member(
-                identity,
-                profile,
-                context.loop(),
-                expired -> removeMembers(List.of(expired), "exceeded its session timeout"));
+                identity, profile, context, expired -> removeMembers(List.of(expired), "exceeded its session timeout"));
         members.addMember(member);
         return member;
     }

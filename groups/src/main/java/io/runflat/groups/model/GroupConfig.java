@@ -13,6 +13,7 @@ package io.runflat.groups.model;
  * @param minSessionTimeoutMs {@code group.min.session.timeout.ms}
  * @param maxSessionTimeoutMs {@code group.max.session.timeout.ms}
  * @param maxGroupSize {@code group.max.size}
+ * @param memoryBytes {@code group.memory.bytes}
  * @param snapshotMinBytes {@code offsets.snapshot.min.bytes}: the minimum growth of a partition between two snapshots
  */
 public record GroupConfig(
@@ -26,7 +27,19 @@ public record GroupConfig(
         int minSessionTimeoutMs,
         int maxSessionTimeoutMs,
         int maxGroupSize,
+        long memoryBytes,
         long snapshotMinBytes) {
     public static final GroupConfig DEFAULTS = new GroupConfig(
-            50, 3, 7 * 24 * 3_600_000L, 600_000, 5_000, 4_096, 250, 6_000, 1_800_000, Integer.MAX_VALUE, 4 << 20);
+            50,
+            3,
+            7 * 24 * 3_600_000L,
+            600_000,
+            5_000,
+            4_096,
+            250,
+            6_000,
+            1_800_000,
+            Integer.MAX_VALUE,
+            256 << 20,
+            4 << 20);
 }

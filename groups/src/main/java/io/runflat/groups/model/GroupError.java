@@ -21,6 +21,6 @@ public enum GroupError {
     NON_EMPTY_GROUP,
     GROUP_SUBSCRIBED_TO_TOPIC,
     OFFSET_METADATA_TOO_LARGE,
-    /** The log entry for the request exceeds the size limit. Nothing was written. */
+    /** The log entry for the request exceeds the size limit or {@code group.memory.bytes}. Nothing was written. */
     MESSAGE_TOO_LARGE
 }

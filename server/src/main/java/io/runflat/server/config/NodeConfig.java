@@ -162,6 +162,7 @@ public final class NodeConfig {
                 values.getValue(Settings.GROUP_MIN_SESSION_TIMEOUT_MS),
                 values.getValue(Settings.GROUP_MAX_SESSION_TIMEOUT_MS),
                 values.getValue(Settings.GROUP_MAX_SIZE),
+                values.getValue(Settings.GROUP_MEMORY_BYTES),
                 values.getValue(Settings.OFFSETS_SNAPSHOT_MIN_BYTES));
     }
 
@@ -202,6 +203,7 @@ public final class NodeConfig {
         long queueBytes = Math.clamp(machine.memoryBytes() / 32, 32 * MIB, 256 * MIB);
         values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
         values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
+        values.deriveDefault(Settings.GROUP_MEMORY_BYTES, queueBytes);
         values.deriveDefault(Settings.SHARD_COUNT, Math.min(machine.coreCount(), MAX_DEFAULT_SHARD_COUNT));
         values.deriveDefault(
                 Settings.STORAGE_MEMORY_BYTES,

@@ -231,6 +231,12 @@ final class Settings {
             createIntRange(1, MAX_VALUE),
             GROUPS.maxGroupSize(),
             "The largest member count of a group.");
+    static final Setting<Long> GROUP_MEMORY_BYTES = define(
+            "group.memory.bytes",
+            BROKER,
+            createLongRange(MIB, Long.MAX_VALUE),
+            null,
+            "Heap for groups, members and committed offsets. Default: 1/32 of the memory, from 32 MiB to 256 MiB.");
 
     static final Setting<Integer> BROKER_SESSION_TIMEOUT_MS = define(
             "broker.session.timeout.ms",

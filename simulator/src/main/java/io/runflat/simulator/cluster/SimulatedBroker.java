@@ -38,7 +38,18 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     /** Two partitions, and a snapshot after every few commits. */
     private static final GroupConfig GROUP_CONFIG = new GroupConfig(
-            2, 3, GroupConfig.DEFAULTS.offsetsRetentionMs(), 5_000, 1_000, 4_096, 250, 1, 60_000, 10, 2_048);
+            2,
+            3,
+            GroupConfig.DEFAULTS.offsetsRetentionMs(),
+            5_000,
+            1_000,
+            4_096,
+            250,
+            1,
+            60_000,
+            10,
+            GroupConfig.DEFAULTS.memoryBytes(),
+            2_048);
 
     /** Observes each process that has opened its directories. */
     public interface NodeListener {

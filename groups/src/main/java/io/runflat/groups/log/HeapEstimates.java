@@ -1,0 +1,48 @@
+package io.runflat.groups.log;
+
+import io.runflat.groups.log.LogEntry.Membership;
+import io.runflat.groups.log.LogEntry.StoredMember;
+import io.runflat.groups.log.LogEntry.StoredOffset;
+import io.runflat.groups.model.GroupProtocol;
+import io.runflat.groups.model.MemberProfile;
+import org.jspecify.annotations.Nullable;
+
+/** Upper estimates of the heap that group state takes, in bytes. */
+public final class HeapEstimates {
+    /** Includes the timer and the longest generated ID. */
+    public static final int MEMBER_BYTES = 1024;
+
+    private static final int GROUP_BYTES = 512;
+    private static final int OFFSET_BYTES = 192;
+    private static final int OBJECT_BYTES = 48;
+
+    private HeapEstimates() {}
+
+    public static long estimateMembership(Membership membership) {
+        long byteCount = GROUP_BYTES
+                + estimateText(membership.groupId())
+                + estimateText(membership.protocolType())
+                + estimateText(membership.protocolName());
+        for (StoredMember member : membership.members()) {
+            byteCount += estimateMember(member.identity().instanceId(), member.profile()) + member.assignment().length;
+        }
+        return byteCount;
+    }
+
+    /** Excludes the assignment. */
+    public static long estimateMember(@Nullable String instanceId, MemberProfile profile) {
+        long byteCount = MEMBER_BYTES + estimateText(instanceId) + estimateText(profile.clientId());
+        for (GroupProtocol protocol : profile.protocols()) {
+            byteCount += OBJECT_BYTES + estimateText(protocol.name()) + protocol.metadata().length;
+        }
+        return byteCount;
+    }
+
+    public static long estimateText(@Nullable String text) {
+        return text == null ? 0 : OBJECT_BYTES + (long) Character.BYTES * text.length();
+    }
+
+    static long estimateOffset(@Nullable StoredOffset offset) {
+        return offset == null ? 0 : OFFSET_BYTES + estimateText(offset.value().metadata());
+    }
+}

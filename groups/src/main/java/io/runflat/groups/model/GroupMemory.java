@@ -1,0 +1,66 @@
+package io.runflat.groups.model;
+
+import io.runflat.common.CodeProbes;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The estimated heap of a broker's groups, members and offsets, on leaders and followers. Thread-safe.
+ *
+ * <p>Only coordinators ask for admission: a follower must apply whatever is committed.
+ */
+public final class GroupMemory {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupMemory.class);
+
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicBoolean refusalReported = new AtomicBoolean();
+
+    /** One owner's share of the memory. Not thread-safe. */
+    public final class Reservation {
+        private long reservedBytes;
+
+        public void setBytes(long byteCount) {
+            if (byteCount != reservedBytes && usedBytes.addAndGet(byteCount - reservedBytes) < limitBytes / 2) {
+                refusalReported.set(false);
+            }
+            reservedBytes = byteCount;
+        }
+
+        public void releaseBytes() {
+            setBytes(0);
+        }
+    }
+
+    public GroupMemory(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    public Reservation reserveBytes(long byteCount) {
+        Reservation reservation = new Reservation();
+        reservation.setBytes(byteCount);
+        return reservation;
+    }
+
+    /** New groups leave the last quarter to the existing ones. A request that adds nothing is always admitted. */
+    public boolean admitGrowth(long growthBytes, boolean createsGroup) {
+        if (growthBytes <= 0 || usedBytes.get() + growthBytes <= (createsGroup ? limitBytes / 4 * 3 : limitBytes)) {
+            return true;
+        }
+        CodeProbes.recordHit("groups.memory_exhausted");
+        if (!refusalReported.getAndSet(true)) {
+            LOG.warn(
+                    "Consumer groups use {} bytes of group.memory.bytes={}. New groups are refused above three"
+                            + " quarters of it, and new members and offsets above all of it",
+                    usedBytes.get(),
+                    limitBytes);
+        }
+        return false;
+    }
+}
