@@ -25,6 +25,7 @@ final class ExternalCommand implements AutoCloseable {
     /** An argument that is a list contributes each of its elements. */
     ExternalCommand(Path directory, Object... arguments) throws IOException {
         command = flattenArguments(List.of(arguments)).toList();
+        BufferLeakCheck.addDirectory(directory);
         outputFile = Files.createTempFile(directory, "command", ".out");
         errorFile = Files.createTempFile(directory, "command", ".err");
         ProcessBuilder builder = new ProcessBuilder(command)

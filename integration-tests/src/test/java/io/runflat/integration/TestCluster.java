@@ -9,15 +9,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Local clusters that fit a machine with two cores. */
 final class TestCluster {
-    static final List<String> JVM_OPTIONS =
-            List.of("-XX:MaxRAM=2g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
+    static final List<String> JVM_OPTIONS = Stream.concat(
+                    Stream.of("-XX:MaxRAM=2g", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1"),
+                    BufferLeakCheck.JVM_OPTIONS.stream())
+            .toList();
 
     private TestCluster() {}
 
     static ClusterOptions createOptions(Path directory, int brokerCount, int controllerCount) {
+        BufferLeakCheck.addDirectory(directory);
         ClusterOptions options = new ClusterOptions(directory.resolve("cluster"))
                 .setBrokerCount(brokerCount)
                 .setControllerCount(controllerCount);
