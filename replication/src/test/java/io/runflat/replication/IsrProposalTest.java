@@ -51,10 +51,12 @@ class IsrProposalTest {
         follower.fileSystem.wipeDisk();
         follower.start();
         follower.setDiskStalled(true);
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
+        cluster.proposals.clear();
         cluster.commitIsr(1, 2);
         cluster.waitUntil(() -> follower.getLog().getEndOffset() == 3);
         cluster.scheduler.runForMs(1_500);
-        assertThat(cluster.proposals).flatExtracting(Proposal::admissions).isEmpty();
+        assertThat(cluster.proposals).isEmpty();
 
         follower.setDiskStalled(false);
         assertThat(cluster.waitForProposal().admissions())
