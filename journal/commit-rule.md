@@ -40,8 +40,9 @@ commit in a rare case and removes the need to track whether an outcome is unknow
 **An unknown producer first gets a retriable error.** `UNKNOWN_PRODUCER_ID` makes the Java client renumber its
 unacknowledged batches, which can duplicate batch 0 when batch 1 merely overtook it. `OUT_OF_ORDER_SEQUENCE_NUMBER` is safe
 there, but fatal in librdkafka for a producer that expired. Tracking the highest expired producer ID would tell the cases
-apart, except after a topic is recreated. Refusing once retriably works for all three, since clients retry from their oldest
-batch.
+apart, except after a topic is recreated. Refusing once retriably tells all three apart, since clients retry from their oldest
+batch. The retry first got `UNKNOWN_PRODUCER_ID`, which proved fatal in librdkafka, and is now accepted: see
+[library-assumptions.md](library-assumptions.md).
 
 **Corrupt segment data is repaired in place.** Marking the replica damaged and fetching it again would discard up to
 terabytes for one bad sector, and leave one copy if two replicas each had one. Batches at the same epoch and offset are

@@ -11,9 +11,14 @@ import static io.runflat.kafka.TestBatches.editBatch;
 import static io.runflat.kafka.TestBatches.replaceRecords;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
+import io.runflat.kafka.record.BatchValidator;
+import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.PartitionError;
 import java.io.IOException;
@@ -110,6 +115,18 @@ class ProduceTest {
         for (ByteBuf stored : partition.batches) {
             assertThat(TestBatches.wrapBatch(stored.array()).records()).hasSize(3);
         }
+    }
+
+    @Test
+    void refusesSnappyBlockAboveTheDecompressionLimitBeforeDecodingIt() throws IOException {
+        // Decoding would refuse the zeros as an invalid record.
+        ByteBuf batch = Unpooled.wrappedBuffer(
+                replaceRecords(createBatch("snappy", 10, 1), Snappy.compress(new byte[100_001])));
+
+        assertThatThrownBy(() -> BatchValidator.checkRecords(batch, 0, 100_000))
+                .isInstanceOf(DecompressionLimitException.class);
+        assertThatThrownBy(() -> BatchValidator.checkRecords(batch, 0, 100_001))
+                .isInstanceOf(MalformedDataException.class);
     }
 
     @Test
@@ -307,7 +324,7 @@ class ProduceTest {
 
     @Test
     void leavesTheOrderOfIdempotentBatchesToTheirSequenceNumbers() {
-        partition.appendError = PartitionError.UNKNOWN_PRODUCER_ID;
+        partition.appendError = PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER;
         partition.startOffset = 40;
         assertThat(sendProduce(createProduce(topic, createIdempotentBatch(0)), 13)
                         .getFirst()

@@ -15,7 +15,6 @@ public enum PartitionError {
     REQUEST_TIMED_OUT,
     /** The directory has failed, is full, or has no memory left. Nothing was appended. */
     STORAGE_ERROR,
-    UNKNOWN_PRODUCER_ID,
     INVALID_PRODUCER_EPOCH,
     OUT_OF_ORDER_SEQUENCE_NUMBER,
     OFFSET_OUT_OF_RANGE

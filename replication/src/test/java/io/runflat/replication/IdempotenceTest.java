@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.replication.TestBroker.AppendResult;
+import io.runflat.replication.state.SequenceGaps;
 import io.runflat.storage.history.ProducerTable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,11 +55,51 @@ class IdempotenceTest {
     }
 
     @Test
-    void unknownProducerIsToldSoWhenItRetriesItsOldestBatch() {
+    void unknownProducerContinuesWhenItRetriesItsOldestBatch() {
         assertThat(sendAndWait(0, 50).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(sendAndWait(0, 51).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        assertThat(sendAndWait(0, 50).error).isEqualTo(PartitionError.UNKNOWN_PRODUCER_ID);
-        assertThat(sendAndWait(1, 0).baseOffset).isZero();
+        assertThat(sendAndWait(0, 51).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendAndWait(0, 50).baseOffset).isZero();
+        assertThat(sendAndWait(0, 51).baseOffset).isEqualTo(1);
+
+        cluster.elect(2, List.of(1, 2, 3));
+        assertThat(sendAndWait(0, 50).baseOffset).isZero();
+        assertThat(cluster.getBroker(2).readCommitted()).containsExactly(50L, 51L);
+    }
+
+    @Test
+    void secondBatchOfNewProducerIsNotAcceptedWhileTheFirstIsRefused() {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            cluster.commitIsr(1);
+            assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS);
+            cluster.commitIsr(1, 2, 3);
+            assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        }
+        assertThat(sendAndWait(0, 0).baseOffset).isZero();
+    }
+
+    @Test
+    void gapAfterRefusalByFutureLeaderIsRetriable() {
+        sendAndWait(0, 0);
+        assertThat(cluster.waitForResult(cluster.getBroker(2).append(1, PRODUCER_ID, 0, 1)).error)
+                .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.elect(2, List.of(1, 2, 3));
+
+        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+        assertThat(sendAndWait(0, 3).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    void gapIsSequenceErrorOnceTheRefusedBatchIsAbandoned() {
+        sendAndWait(0, 0);
+        cluster.commitIsr(1);
+        assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS);
+        cluster.commitIsr(1, 2, 3);
+        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+
+        cluster.scheduler.runForMs(SequenceGaps.REFUSAL_TIMEOUT_MS);
+        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     @Test

@@ -162,7 +162,6 @@ final class ShardAppend {
 
         @Override
         public void onAppendComplete(PartitionError error, long baseOffset) {
-            // With UNKNOWN_PRODUCER_ID, producers use the log start offset to tell retention from data loss.
             if (partition != null && !partition.isClosed()) {
                 response.setLogStartOffset(partition.getLogStartOffset());
             }

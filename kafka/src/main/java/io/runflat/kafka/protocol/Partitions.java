@@ -51,7 +51,6 @@ public final class Partitions {
             case NOT_ENOUGH_REPLICAS_AFTER_APPEND -> Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND;
             case REQUEST_TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case STORAGE_ERROR -> Errors.KAFKA_STORAGE_ERROR;
-            case UNKNOWN_PRODUCER_ID -> Errors.UNKNOWN_PRODUCER_ID;
             case INVALID_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
             case OUT_OF_ORDER_SEQUENCE_NUMBER -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
             case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;

@@ -11,6 +11,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.SequenceGaps;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.PartitionLog;
@@ -35,7 +36,6 @@ public final class Leader {
     private final FollowerStreams streams;
     private final PendingAppends pendingAppends = new PendingAppends();
     private final PendingLogStarts pendingLogStarts = new PendingLogStarts();
-    private final SequenceErrors sequenceErrors = new SequenceErrors();
     private final Ticker.Task tickTask;
 
     private int handoverTarget = PartitionInfo.NO_BROKER;
@@ -93,17 +93,23 @@ public final class Leader {
                         .classifyBatch(
                                 producerId, RecordBatches.getProducerEpoch(source, index), baseSequence, recordCount);
 
+        SequenceGaps gaps = replica.getSequenceGaps();
         if (classification >= 0) {
             CodeProbes.recordHit("replication.duplicate_batch");
+            gaps.recordAcceptance(producerId);
             awaitCommit(classification, recordCount, timeoutMs, callback);
-        } else if (!enoughReplicas) {
+            return;
+        }
+        if (!enoughReplicas) {
+            gaps.recordRefusal(source, index, shard.getTimeMs());
             callback.onAppendComplete(PartitionError.NOT_ENOUGH_REPLICAS, -1);
-        } else if (classification != ProducerHistory.NEXT_IN_SEQUENCE) {
-            callback.onAppendComplete(sequenceErrors.chooseError(classification, producerId, baseSequence), -1);
+            return;
+        }
+        PartitionError error = gaps.checkBatch(classification, source, index, shard.getTimeMs());
+        if (error != PartitionError.NONE) {
+            callback.onAppendComplete(error, -1);
         } else {
-            if (baseSequence == 0) {
-                sequenceErrors.forgetProducer(producerId);
-            }
+            gaps.recordAcceptance(producerId);
             long baseOffset = log.getEndOffset();
             RecordBatches.setPosition(source, index, epoch, baseOffset);
             log.appendBatch(source, index, length);

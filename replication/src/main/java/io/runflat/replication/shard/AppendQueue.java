@@ -72,7 +72,12 @@ final class AppendQueue {
                 : PartitionError.STORAGE_ERROR;
         List<HeldAppend> refused = List.copyOf(heldAppends);
         heldAppends.clear();
-        refused.forEach(append -> append.callback().onAppendComplete(error, -1));
+        refused.forEach(append -> refuseAppend(Unpooled.wrappedBuffer(append.batch()), 0, error, append.callback()));
+    }
+
+    private void refuseAppend(ByteBuf source, int index, PartitionError error, AppendCallback callback) {
+        state.getSequenceGaps().recordRefusal(source, index, state.getShard().getTimeMs());
+        callback.onAppendComplete(error, -1);
     }
 
     private boolean mustWait(int length) {
@@ -88,7 +93,7 @@ final class AppendQueue {
     private void forward(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         Leader leader = replica.findLeader();
         if (leader == null) {
-            callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
+            refuseAppend(source, index, PartitionError.NOT_LEADER_OR_FOLLOWER, callback);
         } else {
             leader.append(source, index, length, timeoutMs, callback);
         }

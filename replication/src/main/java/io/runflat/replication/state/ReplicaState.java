@@ -15,6 +15,7 @@ public final class ReplicaState {
     private final DataDirectory directory;
     private final LogStore store;
     private final PartitionLog log;
+    private final SequenceGaps sequenceGaps = new SequenceGaps();
     private TopicInfo topic;
     private PartitionInfo info;
     /** Replaced on change, since a listener may add or remove listeners. */
@@ -50,6 +51,10 @@ public final class ReplicaState {
 
     public PartitionLog getLog() {
         return log;
+    }
+
+    public SequenceGaps getSequenceGaps() {
+        return sequenceGaps;
     }
 
     public TopicInfo getTopic() {

@@ -153,7 +153,7 @@ public final class ProducerClient extends SimulatedClient {
             ClientConnection source, ProducedBatch batch, PartitionError error, boolean oldest, int leaderEpoch) {
         switch (error) {
             case NONE -> acknowledgeBatch(batch);
-            case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID, INVALID_PRODUCER_EPOCH -> {
+            case OUT_OF_ORDER_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH -> {
                 if (oldest) {
                     history.checkSequenceError(batch, error, leaderEpoch);
                 }

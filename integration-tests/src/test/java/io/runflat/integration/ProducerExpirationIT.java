@@ -1,0 +1,88 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.runflat.bench.SystemCommands;
+import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.bench.cluster.Node;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Idempotent producers continue in order after the broker has expired their sequence numbers. */
+@Timeout(300)
+class ProducerExpirationIT {
+    /** The broker looks for expired producers every second. */
+    private static final int IDLE_SECONDS = 3;
+
+    /** Large enough to pass the input buffer of kcat. */
+    private static final List<String> VALUES =
+            IntStream.range(0, 20).mapToObj(index -> index + "x".repeat(2_000)).toList();
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    private static LocalCluster cluster;
+    private static JavaClients clients;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 1)
+                .setProperty(Node::isBroker, "producer.id.expiration.ms", "500"));
+        clients = new JavaClients(cluster.getBootstrapServers());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void librdkafkaProducerContinues() throws Exception {
+        assumeTrue(SystemCommands.isInstalled("kcat"), "kcat is not installed");
+        clients.createTopic(new NewTopic("kcat", 1, (short) 1));
+        Files.write(directory.resolve("values"), VALUES);
+
+        ExternalCommand.runCommand(
+                directory,
+                "sh",
+                "-c",
+                "(head -n 10 values; sleep %d; tail -n 10 values) | kcat -P -t kcat \"$@\"".formatted(IDLE_SECONDS),
+                "sh",
+                List.of("-b", cluster.getBootstrapServers()),
+                List.of("-X", "enable.idempotence=true", "-X", "batch.num.messages=1"));
+
+        assertThat(clients.consumeValues("kcat", "kcat", VALUES.size())).isEqualTo(VALUES);
+    }
+
+    @Test
+    void javaProducerContinues() throws Exception {
+        clients.createTopic(new NewTopic("java", 1, (short) 1));
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("batch.size", 0))) {
+            sendValues(producer, VALUES.subList(0, 10));
+            Thread.sleep(IDLE_SECONDS * 1_000L);
+            sendValues(producer, VALUES.subList(10, 20));
+        }
+
+        assertThat(clients.consumeValues("java", "java", VALUES.size())).isEqualTo(VALUES);
+    }
+
+    private static void sendValues(KafkaProducer<String, String> producer, List<String> values) {
+        assertThat(values.stream()
+                        .map(value -> producer.send(new ProducerRecord<>("java", value)))
+                        .toList())
+                .allSatisfy(result -> assertThat(result).succeedsWithin(JavaClients.TIMEOUT));
+    }
+}
