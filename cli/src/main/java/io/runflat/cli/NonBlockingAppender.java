@@ -1,11 +1,14 @@
 package io.runflat.cli;
 
+import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.IThrowableProxy;
+import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AsyncAppenderBase;
 import ch.qos.logback.core.Context;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
+import io.runflat.common.Clock;
 import java.io.PrintStream;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -20,6 +23,7 @@ final class NonBlockingAppender extends AsyncAppenderBase<ILoggingEvent> {
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
     private final AtomicLong droppedCount = new AtomicLong();
+    private final LogRateLimiter limiter = new LogRateLimiter();
 
     NonBlockingAppender(Context context, PrintStream output, int queueCapacity) {
         setContext(context);
@@ -42,6 +46,34 @@ final class NonBlockingAppender extends AsyncAppenderBase<ILoggingEvent> {
 
     @Override
     protected void append(ILoggingEvent event) {
+        long suppressedCount = event.getLevel().isGreaterOrEqual(Level.INFO)
+                ? limiter.admitEvent(getKind(event), Clock.SYSTEM.getMonotonicMs())
+                : 0;
+        if (suppressedCount != LogRateLimiter.SUPPRESSED) {
+            enqueueEvent(event);
+        }
+        if (suppressedCount > 0) {
+            enqueueEvent(createSuppressionNotice(event, suppressedCount));
+        }
+    }
+
+    /** Runflat's messages are constant templates. A library's may contain values. */
+    private static String getKind(ILoggingEvent event) {
+        return event.getLoggerName().startsWith("io.runflat.")
+                ? event.getLoggerName() + event.getMessage()
+                : event.getLoggerName();
+    }
+
+    private static ILoggingEvent createSuppressionNotice(ILoggingEvent event, long suppressedCount) {
+        LoggingEvent notice = new LoggingEvent();
+        notice.setLevel(event.getLevel());
+        notice.setLoggerName(event.getLoggerName());
+        notice.setInstant(event.getInstant());
+        notice.setMessage(suppressedCount + " more events like the last one were suppressed");
+        return notice;
+    }
+
+    private void enqueueEvent(ILoggingEvent event) {
         if (getRemainingCapacity() == 0) {
             droppedCount.incrementAndGet();
         } else {

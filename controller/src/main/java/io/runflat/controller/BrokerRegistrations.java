@@ -63,7 +63,10 @@ final class BrokerRegistrations {
                 .toList();
         if (!rolledBack.isEmpty()) {
             CodeProbes.recordHit("controller.directory_rolled_back");
-            LOG.warn("Directories {} of broker {} are below their witnesses", rolledBack, request.brokerId());
+            LOG.warn(
+                    "Directories {} of broker {} have less data than it reported earlier, so they are older copies. They get new IDs, and their replicas catch up from other brokers",
+                    rolledBack,
+                    request.brokerId());
             return new Response(ControllerError.DIRECTORY_ROLLED_BACK, RegisterBrokerRequest.NO_EPOCH, rolledBack);
         }
         long epoch = Math.max(previousEpoch + 1, writer.getAppendedVersion());

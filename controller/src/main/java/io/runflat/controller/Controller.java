@@ -147,7 +147,7 @@ public final class Controller {
         if (active != null && highestBrokerVersion > active.getAppendedVersion()) {
             CodeProbes.recordHit("controller.outdated_leader");
             LOG.warn(
-                    "Controller {} stops deciding in term {}: a broker has metadata version {}, this controller has {}",
+                    "Controller {} stops deciding in term {}: a broker has metadata version {}, this controller has {}. If no other controller takes over, the quorum has lost entries; see docs/controller-quorum.md",
                     config.nodeId(),
                     term,
                     highestBrokerVersion,

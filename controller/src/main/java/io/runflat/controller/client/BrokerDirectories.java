@@ -99,7 +99,10 @@ final class BrokerDirectories {
                     .apply(directory)
                     .whenComplete((_, failure) -> loop.execute(() -> {
                         if (failure != null) {
-                            LOG.error("Directory {} failed during start-up", directory.getPath(), failure);
+                            LOG.error(
+                                    "Directory {} failed during start-up, so its replicas are offline. Repair or replace the disk and restart the broker",
+                                    directory.getPath(),
+                                    failure);
                             failedOperations.add(directory);
                         }
                         countDown.run();

@@ -254,7 +254,7 @@ public final class BrokerLifecycle {
             shutdown.handleTick(client.getActiveControllerId() != MetadataLog.NO_LEADER);
             if (!serving.isDone() && (startupMs += ControllerLink.TICK_MS) % WAITING_LOG_INTERVAL_MS == 0) {
                 LOG.warn(
-                        "Broker {} is still in phase {}; the controllers are {}",
+                        "Broker {} is still in phase {}; check that a majority of the controllers {} is running and reachable",
                         identity.brokerId(),
                         phase,
                         controllers);

@@ -41,7 +41,10 @@ final class LeaderWatchdog {
             lastFlushIndex = flushIndex;
             lastProgressTimeMs = nowMs;
         } else if (nowMs - lastProgressTimeMs >= STALL_TIMEOUT_MS && transfer.isDone()) {
-            LOG.warn("Transferring leadership: index {} is unsynced after {} ms", flushIndex + 1, STALL_TIMEOUT_MS);
+            LOG.warn(
+                    "Transferring leadership: index {} is unsynced after {} ms. Check the disk of this controller",
+                    flushIndex + 1,
+                    STALL_TIMEOUT_MS);
             lastProgressTimeMs = nowMs;
             transfer = transferLeadership();
         }

@@ -52,7 +52,7 @@ final class PeerStatusPoller {
         if (clock.getMonotonicMs() - lastLogTimeMs >= LOG_INTERVAL_MS) {
             lastLogTimeMs = clock.getMonotonicMs();
             LOG.warn(
-                    "This controller has not caught up with the quorum: started with {}, {}, errors {}",
+                    "This controller waits to catch up with the quorum; check that the other controllers are running. It started with {}, {}, errors {}",
                     localStatus,
                     gate.describeEvidence(),
                     errors.values());

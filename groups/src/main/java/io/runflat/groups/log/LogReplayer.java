@@ -118,7 +118,7 @@ public final class LogReplayer {
             if (reportedFailureOffset != nextOffset) {
                 reportedFailureOffset = nextOffset;
                 LOG.error(
-                        "Cannot decode offset {} of offsets topic partition {}; this replica coordinates no groups",
+                        "Cannot decode offset {} of offsets topic partition {}; this replica coordinates no groups. Check that no broker runs a newer release",
                         nextOffset,
                         partition.getId().index(),
                         exception);

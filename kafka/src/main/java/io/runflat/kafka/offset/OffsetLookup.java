@@ -92,7 +92,11 @@ record OffsetLookup(
                                     ? () -> completeLookup(record)
                                     : () -> findBatch(minTimestamp, endOffset, markerCommitted));
         } catch (RuntimeException e) {
-            LOG.error("Cannot read the stored batch that ends at offset {} of {}", endOffset, leader.getId(), e);
+            LOG.error(
+                    "Cannot read the stored batch that ends at offset {} of {}. Check the directory with `runflat log verify`",
+                    endOffset,
+                    leader.getId(),
+                    e);
             call.getLoop().execute(() -> call.completeWithError(Errors.KAFKA_STORAGE_ERROR));
         }
     }

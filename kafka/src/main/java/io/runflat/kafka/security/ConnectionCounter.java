@@ -63,7 +63,11 @@ public final class ConnectionCounter {
         long nowMs = clock.getMonotonicMs();
         if (nowMs >= nextWarningMs) {
             nextWarningMs = nowMs + WARNING_INTERVAL_MS;
-            LOG.warn("Refusing connections from {}: {}={} is reached", address.getHostAddress(), settingName, limit);
+            LOG.warn(
+                    "Refusing connections from {}: {}={} is reached. Raise it, or find the client that leaks connections",
+                    address.getHostAddress(),
+                    settingName,
+                    limit);
         }
     }
 }

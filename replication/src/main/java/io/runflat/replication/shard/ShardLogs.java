@@ -47,7 +47,7 @@ final class ShardLogs {
                 .orElse(null);
         if (directory == null) {
             LOG.warn(
-                    "Replica {}-{} is offline: its directory {} is not available",
+                    "Replica {}-{} is offline: its directory {} is not available. Restore or replace the disk and restart the broker",
                     topic.name(),
                     partitionId.index(),
                     recordedId);

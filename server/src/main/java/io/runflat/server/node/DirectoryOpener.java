@@ -84,7 +84,10 @@ final class DirectoryOpener {
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for an unused directory.
     private void handleResult(Attempt attempt, @Nullable DataDirectory directory, @Nullable Throwable error) {
         if (error instanceof IOException) {
-            LOG.error("Cannot open data directory {}, so its replicas are offline: {}", attempt.path, error.toString());
+            LOG.error(
+                    "Cannot open data directory {}, so its replicas are offline until a restart. Check its mount and permissions: {}",
+                    attempt.path,
+                    error.toString());
         } else if (error != null) {
             result.completeExceptionally(error);
         }
@@ -106,7 +109,7 @@ final class DirectoryOpener {
             if (!attempt.hasEnded && attempt.stalledMs >= PROGRESS_TIMEOUT_MS) {
                 CodeProbes.recordHit("server.directory_open_timed_out");
                 LOG.error(
-                        "Opening data directory {} made no progress for {} ms, so its replicas are offline",
+                        "Opening data directory {} made no progress for {} ms, so its replicas are offline. Check or replace the disk and restart the broker",
                         attempt.path,
                         attempt.stalledMs);
                 attempt.hasEnded = true;

@@ -103,7 +103,11 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
         try {
             step.copy().orTimeout(timeoutMs, TimeUnit.MILLISECONDS).join();
         } catch (CompletionException e) {
-            LOG.warn("Could not {} within {} ms: {}", description, timeoutMs, String.valueOf(e.getCause()));
+            LOG.warn(
+                    "Could not {} within {} ms; exiting anyway, which is as safe as a crash: {}",
+                    description,
+                    timeoutMs,
+                    String.valueOf(e.getCause()));
         }
     }
 }

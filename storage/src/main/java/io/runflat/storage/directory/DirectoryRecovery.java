@@ -164,7 +164,7 @@ public final class DirectoryRecovery {
             if (replay.isIdentityIntact() || summary != null || wal.getFileCount() > 0) {
                 CodeProbes.recordHit("storage.synced_data_lost");
                 LOGGER.warn(
-                        "Data directory {} is damaged and gets a new ID; intact: identity {}, checkpoint {}, WAL {}",
+                        "Data directory {} is damaged and gets a new ID; intact: identity {}, checkpoint {}, WAL {}. Its replicas catch up from other brokers; replace the disk if this recurs",
                         context.path(),
                         replay.isIdentityIntact(),
                         replay.isCheckpointIntact(),

@@ -54,7 +54,10 @@ public final class DirectoryStatus {
     public void failDirectory(IOException cause) {
         if (failure.completeExceptionally(cause)) {
             CodeProbes.recordHit("storage.directory_failed");
-            LOGGER.error("Data directory {} failed and stays offline until a restart", path, cause);
+            LOGGER.error(
+                    "Data directory {} failed and stays offline. Repair or replace the disk and restart the broker",
+                    path,
+                    cause);
         }
     }
 
@@ -83,7 +86,12 @@ public final class DirectoryStatus {
         if (full != value) {
             full = value;
             CodeProbes.recordHit(value ? "storage.directory_full" : "storage.directory_full_cleared");
-            LOGGER.warn("Data directory {} {}", path, value ? "is full and refuses appends" : "has free space again");
+            LOGGER.warn(
+                    "Data directory {} {}",
+                    path,
+                    value
+                            ? "is full and refuses appends. Lower the retention, delete a topic or add space"
+                            : "has free space again");
         }
     }
 }

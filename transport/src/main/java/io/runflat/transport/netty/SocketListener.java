@@ -109,7 +109,10 @@ public final class SocketListener implements AutoCloseable {
         /** Accepting fails at the file descriptor limit, and the socket stays readable, so a retry would spin. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-            LOG.warn("Cannot accept connections on {}: {}", context.channel().localAddress(), error.toString());
+            LOG.warn(
+                    "Cannot accept connections on {}; check the limit of open files (ulimit -n): {}",
+                    context.channel().localAddress(),
+                    error.toString());
             context.channel().config().setAutoRead(false);
             acceptorLoop.scheduleMs(
                     ACCEPT_BACKOFF_MS, () -> context.channel().config().setAutoRead(true));
