@@ -9,9 +9,12 @@ import io.runflat.metadata.security.ScramCredential;
 import io.runflat.metadata.security.ScramMechanism;
 import io.runflat.metadata.security.SecurityState;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -31,13 +34,7 @@ class SaslTest {
     private static final MetadataRequestData METADATA = new MetadataRequestData().setTopics(null);
 
     @AutoClose
-    private final TestBroker broker = new TestBroker(new SecurityConfig(
-            Map.of("EXTERNAL", new SecurityConfig.Listener(List.of("PLAIN", "SCRAM-SHA-256"), null)),
-            true,
-            Set.of("User:admin"),
-            false,
-            new SecurityConfig.BootstrapUser("admin", "initial"),
-            LIMITS));
+    private final TestBroker broker = createBroker(0);
 
     private final TestClient client = broker.connectClient();
 
@@ -138,6 +135,70 @@ class SaslTest {
         assertThat(client.isClosedWithin(LIMITS.authenticationTimeoutMs() - 100))
                 .isFalse();
         assertThat(client.isClosedWithin(200)).isTrue();
+    }
+
+    @Test
+    void authenticatingAgainExtendsTheSession() {
+        try (TestBroker expiring = createBroker(1_000)) {
+            TestClient renewing = expiring.connectClient();
+            for (int round = 0; round < 3; round++) {
+                assertThat(logIn(renewing, "admin").sessionLifetimeMs()).isEqualTo(1_000);
+                assertThat(renewing.isClosedWithin(900)).isFalse();
+                assertThat(renewing.callApi(METADATA, 12, MetadataResponseData.class)
+                                .brokers())
+                        .isNotEmpty();
+            }
+            assertThat(renewing.isClosedWithin(200)).isFalse();
+            renewing.sendWithoutResponse(METADATA, 12);
+            assertThat(renewing.isClosedWithin(10)).isTrue();
+            assertThat(renewing.hasResponseWithin(10)).isFalse();
+        }
+    }
+
+    @Test
+    void refusesToAuthenticateAgainWithARevokedPassword() {
+        assertThat(logIn(client, "admin").errorCode()).isZero();
+        storeCredential("admin");
+        assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+        assertThat(client.isClosedWithin(10)).isTrue();
+    }
+
+    @Test
+    void refusesToAuthenticateAgainAsAnotherUser() throws GeneralSecurityException {
+        byte[] salt = new byte[26];
+        byte[] saltedPassword = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                .generateSecret(new PBEKeySpec("initial".toCharArray(), salt, 4096, 256))
+                .getEncoded();
+        SecurityState state = new SecurityState();
+        state.setCredential(
+                new ScramCredential.Key("alice", ScramMechanism.SHA_256),
+                ScramKeys.createCredential(ScramMechanism.SHA_256, 4096, salt, saltedPassword));
+        broker.securityImage = state.createImage();
+        assertThat(logIn(client, "alice").errorCode()).isZero();
+        assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+        assertThat(client.isClosedWithin(10)).isTrue();
+    }
+
+    private static SaslAuthenticateResponseData logIn(TestClient client, String user) {
+        assertThat(selectMechanism(client, "PLAIN").errorCode()).isZero();
+        return client.callApi(createToken("\0" + user + "\0initial"), 2, SaslAuthenticateResponseData.class);
+    }
+
+    private static TestBroker createBroker(long sessionLifetimeMs) {
+        return new TestBroker(new SecurityConfig(
+                Map.of("EXTERNAL", new SecurityConfig.Listener(List.of("PLAIN", "SCRAM-SHA-256"), null)),
+                true,
+                Set.of("User:admin"),
+                false,
+                new SecurityConfig.BootstrapUser("admin", "initial"),
+                new SecurityConfig.Limits(
+                        LIMITS.maxConnectionCount(),
+                        LIMITS.maxConnectionCountPerAddress(),
+                        Map.of(),
+                        LIMITS.maxUnauthenticatedRequestBytes(),
+                        LIMITS.authenticationTimeoutMs(),
+                        LIMITS.failureDelayMs(),
+                        sessionLifetimeMs)));
     }
 
     private void storeCredential(String user) {

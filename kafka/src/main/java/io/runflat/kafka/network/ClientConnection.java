@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client connection, owned by a shard's event loop. It dispatches requests in arrival order without waiting for
- * earlier responses, except that a Fetch waits for the previous Fetch. Before authentication it dispatches one
+ * earlier responses, except that a Fetch waits for the previous Fetch. During authentication it dispatches one
  * request at a time. It stops reading while a limit is reached or a quota mutes it.
  */
 public final class ClientConnection extends ChannelInboundHandlerAdapter {
@@ -140,7 +140,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
                     tlsProblem != null ? tlsProblem : cause.toString());
             var _ = channel.close();
         } else {
-            LOG.error("Unexpected error on the connection from {}", channel.remoteAddress(), cause);
+            LOG.error(
+                    "Unexpected error on the connection from {}; report this as a bug", channel.remoteAddress(), cause);
             closeChannel(cause.toString());
         }
     }
@@ -211,7 +212,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean canDispatch() {
-        if (!session.isAuthenticated()) {
+        if (!session.isAuthenticated() || session.hasExchange()) {
             return responses.isEmpty() && responses.hasCapacity();
         }
         long muteNanos = session.getRemainingMuteNanos();
@@ -286,7 +287,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             decoded.api().handler().accept(decoded.body(), request);
         } catch (RuntimeException e) {
             heap.releaseBytes();
-            LOG.error("The handler of {} failed", request, e);
+            LOG.error("The handler of {} failed; report this as a bug", request, e);
             closeChannel(e.toString());
         }
     }

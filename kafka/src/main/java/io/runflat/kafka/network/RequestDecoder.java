@@ -50,6 +50,10 @@ final class RequestDecoder {
         if (api.requiresAuthentication() && !session.isAuthenticated()) {
             throw new MalformedDataException(api.key().name + " precedes SASL authentication");
         }
+        if (api.requiresAuthentication() && session.hasExpired()) {
+            throw new MalformedDataException(
+                    api.key().name + " follows the end of the SASL session; see connections.max.reauth.ms");
+        }
         if (api.key() != ApiKeys.PRODUCE && frame.readableBytes() > MAX_CONTROL_REQUEST_BYTES) {
             throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
                     + MAX_CONTROL_REQUEST_BYTES);

@@ -13,7 +13,7 @@ import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** SaslHandshake and SaslAuthenticate. A connection authenticates once, and every failure closes it. */
+/** SaslHandshake and SaslAuthenticate. A connection may authenticate again as the same user, and every failure closes it. */
 public final class SaslApis implements ApiFamily {
     /** The same for an unknown user and a wrong password. */
     private static final String FAILURE_MESSAGE = "Authentication failed: invalid user name or password";
@@ -39,7 +39,9 @@ public final class SaslApis implements ApiFamily {
     private static void selectMechanism(SaslHandshakeRequestData data, InFlightRequest request) {
         ClientSession session = request.getConnection().getSession();
         SaslHandshakeResponseData response = new SaslHandshakeResponseData().setMechanisms(session.getSaslMechanisms());
-        if (session.isAuthenticated() || session.hasExchange()) {
+        // Raw tokens could not be told from the requests of an authenticated connection.
+        boolean isRawRepetition = session.isAuthenticated() && request.getVersion() == 0;
+        if (session.getSaslMechanisms().isEmpty() || session.hasExchange() || isRawRepetition) {
             request.sendLastResponse(
                     response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code()),
                     "SaslHandshake is repeated, or the listener does not use SASL");
@@ -81,8 +83,11 @@ public final class SaslApis implements ApiFamily {
         if (isRaw) {
             request.sendRawToken(token);
         } else {
-            request.sendResponse(
-                    new SaslAuthenticateResponseData().setErrorMessage(null).setAuthBytes(token));
+            request.sendResponse(new SaslAuthenticateResponseData()
+                    .setErrorMessage(null)
+                    .setAuthBytes(token)
+                    .setSessionLifetimeMs(
+                            request.getConnection().getSession().getLimits().sessionLifetimeMs()));
         }
     }
 

@@ -47,6 +47,7 @@ public final class ClientSession {
 
     private @Nullable SaslExchange exchange;
     private boolean usesRawTokens;
+    private long loginTimeMs;
     private volatile @Nullable String principal;
     private volatile @Nullable CachedPermissions cachedPermissions;
     private volatile @Nullable CachedLimits cachedLimits;
@@ -72,6 +73,12 @@ public final class ClientSession {
 
     public boolean hasExchange() {
         return exchange != null;
+    }
+
+    /** Returns whether {@code connections.max.reauth.ms} has passed since the last SASL login. */
+    public boolean hasExpired() {
+        long lifetimeMs = getLimits().sessionLifetimeMs();
+        return lifetimeMs > 0 && !saslMechanisms.isEmpty() && clock.getMonotonicMs() - loginTimeMs > lifetimeMs;
     }
 
     /** After SaslHandshake version 0, tokens travel in frames without a Kafka header. */
@@ -100,13 +107,21 @@ public final class ClientSession {
                     ? current.evaluateToken(new String(token, UTF_8), credentials)
                     : new SaslStep.Failure("the connection has closed");
             loop.execute(() -> {
-                if (step instanceof SaslStep.Success success) {
-                    exchange = null;
-                    setPrincipal(Acl.USER_PREFIX + success.user());
-                }
-                callback.accept(step);
+                callback.accept(step instanceof SaslStep.Success success ? completeLogin(success) : step);
             });
         });
+    }
+
+    /** Requests in flight were authorized for the first principal, so a connection never changes it. */
+    private SaslStep completeLogin(SaslStep.Success success) {
+        String newPrincipal = Acl.USER_PREFIX + success.user();
+        if (principal != null && !principal.equals(newPrincipal)) {
+            return new SaslStep.Failure("the connection of " + principal + " authenticated again as " + newPrincipal);
+        }
+        exchange = null;
+        loginTimeMs = clock.getMonotonicMs();
+        setPrincipal(newPrincipal);
+        return success;
     }
 
     /** Returns the same instance until the ACLs change. */

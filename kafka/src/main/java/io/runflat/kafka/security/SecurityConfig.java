@@ -47,6 +47,7 @@ public record SecurityConfig(
     /**
      * @param maxUnauthenticatedRequestBytes {@code sasl.server.max.receive.size}
      * @param failureDelayMs {@code connection.failed.authentication.delay.ms}
+     * @param sessionLifetimeMs {@code connections.max.reauth.ms}; 0 is unlimited
      */
     public record Limits(
             int maxConnectionCount,
@@ -54,9 +55,10 @@ public record SecurityConfig(
             Map<InetAddress, Integer> connectionCountOverrides,
             int maxUnauthenticatedRequestBytes,
             int authenticationTimeoutMs,
-            int failureDelayMs) {
+            int failureDelayMs,
+            long sessionLifetimeMs) {
         public static final Limits DEFAULTS =
-                new Limits(Integer.MAX_VALUE, Integer.MAX_VALUE, Map.of(), 16 * 1024, 10_000, 100);
+                new Limits(Integer.MAX_VALUE, Integer.MAX_VALUE, Map.of(), 16 * 1024, 10_000, 100, 0);
     }
 
     /** ACLs exist only if some broker has authorization enabled, so a broker that lacks the settings enforces them too. */

@@ -16,7 +16,7 @@ class ConnectionCounterTest {
     @Test
     void appliesTheTotalLimitTheAddressLimitAndOverrides() {
         ConnectionCounter counter =
-                new ConnectionCounter(new SecurityConfig.Limits(3, 1, Map.of(SECOND, 2), 0, 0, 0), Clock.SYSTEM);
+                new ConnectionCounter(new SecurityConfig.Limits(3, 1, Map.of(SECOND, 2), 0, 0, 0, 0), Clock.SYSTEM);
         assertThat(Stream.of(FIRST, FIRST, SECOND, SECOND, THIRD).map(counter::tryAddConnection))
                 .containsExactly(true, false, true, true, false);
 

@@ -166,7 +166,8 @@ public final class NodeSecurity {
                                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                         values.getValue(SecuritySettings.MAX_RECEIVE_SIZE),
                         getHandshakeTimeoutMs(),
-                        values.getValue(SecuritySettings.FAILURE_DELAY_MS)));
+                        values.getValue(SecuritySettings.FAILURE_DELAY_MS),
+                        values.getValue(SecuritySettings.MAX_REAUTH_MS)));
     }
 
     private SecurityConfig.Listener createListenerPolicy(String name) {

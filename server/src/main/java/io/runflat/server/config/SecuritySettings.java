@@ -114,6 +114,12 @@ final class SecuritySettings {
             createIntRange(100, MAX_VALUE),
             LIMITS.authenticationTimeoutMs(),
             "The time that a new connection has for the TLS handshake, and again for SASL.");
+    static final Setting<Long> MAX_REAUTH_MS = define(
+            "connections.max.reauth.ms",
+            BROKER,
+            ValueFormat.createLongRange(0, MAX_VALUE),
+            LIMITS.sessionLifetimeMs(),
+            "A SASL client must authenticate again within this time, or its next request closes the connection. 0 is no limit.");
     static final Setting<List<String>> SASL_MECHANISMS = define(
             "sasl.enabled.mechanisms",
             BROKER,
