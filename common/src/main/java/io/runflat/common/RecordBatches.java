@@ -23,6 +23,9 @@ public final class RecordBatches {
     private static final int BASE_SEQUENCE = 53;
     private static final int RECORD_COUNT = 57;
 
+    /** An attribute that Kafka does not define and that no producer can set. */
+    private static final short PLACEHOLDER_FLAG = 0x4000;
+
     private RecordBatches() {}
 
     /** The size of the whole batch, header included. */
@@ -104,6 +107,24 @@ public final class RecordBatches {
         output.setInt(index + LENGTH, HEADER_SIZE - LEADER_EPOCH).setByte(index + MAGIC_INDEX, MAGIC);
         output.setInt(index + LAST_OFFSET_DELTA, offsetCount - 1).setLong(index + PRODUCER_ID, NO_PRODUCER_ID);
         setAttributesAndMaxTimestamp(output, index, (short) 0, -1);
+    }
+
+    /**
+     * Appends an empty batch that stands for lost records and is never served to a client. Returns its end offset, which is
+     * below {@code endOffset} if one batch cannot span that many.
+     *
+     * @param maxTimestampMs an upper bound for the lost records
+     */
+    public static long writePlaceholder(
+            ByteBuf output, int leaderEpoch, long baseOffset, long endOffset, long maxTimestampMs) {
+        int index = output.writerIndex();
+        writeEmptyBatch(output, leaderEpoch, baseOffset, (int) Math.min(endOffset - baseOffset, Integer.MAX_VALUE));
+        setAttributesAndMaxTimestamp(output, index, PLACEHOLDER_FLAG, maxTimestampMs);
+        return getEndOffset(output, index);
+    }
+
+    public static boolean isPlaceholder(ByteBuf buffer, int index) {
+        return (getAttributes(buffer, index) & PLACEHOLDER_FLAG) != 0;
     }
 
     /** Returns whether a whole batch with a correct checksum starts at {@code index} and ends by {@code endIndex}. */

@@ -93,7 +93,8 @@ final class BrokerControl {
     private static BrokerInfo.Directory updateHealth(BrokerInfo.Directory directory, List<DirectoryStatus> reports) {
         for (DirectoryStatus report : reports) {
             if (report.id().equals(directory.id()) && directory.health() != DirectoryHealth.FAILED) {
-                return new BrokerInfo.Directory(directory.id(), report.health(), directory.witnessSequence());
+                return new BrokerInfo.Directory(
+                        directory.id(), report.health(), directory.witnessSequence(), report.damagedPartitions());
             }
         }
         return directory;

@@ -144,7 +144,8 @@ final class BrokerRegistrations {
         for (DirectoryStatus status : request.directories()) {
             BrokerInfo.Directory previous = retired.remove(status.id());
             long witness = Math.max(status.durableSequence(), previous == null ? 0 : previous.witnessSequence());
-            directories.add(new BrokerInfo.Directory(status.id(), status.health(), witness));
+            directories.add(
+                    new BrokerInfo.Directory(status.id(), status.health(), witness, status.damagedPartitions()));
         }
         BrokerInfo broker = new BrokerInfo(
                 request.brokerId(),

@@ -93,7 +93,8 @@ final class BrokerSession {
                 .map(directory -> new BrokerInfo.Directory(
                         directory.id(),
                         directory.health(),
-                        Math.max(directory.witnessSequence(), durableSequences.getOrDefault(directory.id(), 0L))))
+                        Math.max(directory.witnessSequence(), durableSequences.getOrDefault(directory.id(), 0L)),
+                        directory.damagedPartitions()))
                 .toList();
     }
 }

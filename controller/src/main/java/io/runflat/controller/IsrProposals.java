@@ -125,6 +125,10 @@ final class IsrProposals {
                 || targetReplicas.stream().map(partition::getDirectoryId).anyMatch(DirectoryId.NONE::equals)) {
             return INVALID_REQUEST;
         }
+        if (partition.isReassignmentAwaitingRepair(proposal.partitionId(), state::findBroker)) {
+            CodeProbes.recordHit("controller.reassignment_waits_for_repair");
+            return INELIGIBLE_REPLICA;
+        }
         change.setIsr(proposal.isr());
         change.setReplicas(targetReplicas, List.of(), List.of());
         return partitions.getPolicy().findBestIsrMember(change) == NO_BROKER ? INELIGIBLE_REPLICA : NONE;

@@ -37,6 +37,21 @@ class ReassignmentTest {
     }
 
     @Test
+    void keepsTheOldReplicaUntilADamagedTargetIsRepaired() {
+        reassignTo(List.of(4, 2, 3));
+        cluster.changeIsr(partitionId, 1, 2, 3, 4);
+        cluster.getBroker(2).directory.damagedPartitions = List.of(partitionId);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.sendProposal(partitionId, Action.COMPLETE_REASSIGNMENT, 2, 3, 4))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+
+        cluster.getBroker(2).directory.damagedPartitions = List.of();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.sendProposal(partitionId, Action.COMPLETE_REASSIGNMENT, 2, 3, 4))
+                .isEqualTo(NONE);
+    }
+
+    @Test
     void cancelsAtOnceBeforeAdmission() {
         assertThat(reassignTo(null)).isEqualTo(ControllerError.NO_REASSIGNMENT_IN_PROGRESS);
         reassignTo(List.of(4, 2, 3));

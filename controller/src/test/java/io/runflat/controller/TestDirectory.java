@@ -2,14 +2,17 @@ package io.runflat.controller;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** A directory without logs, whose state the test sets. */
 final class TestDirectory implements DataDirectory {
+    List<PartitionId> damagedPartitions = List.of();
     private final RandomGenerator random;
     DirectoryId id;
     DirectoryHealth health = DirectoryHealth.HEALTHY;
@@ -82,6 +85,11 @@ final class TestDirectory implements DataDirectory {
         formationId = newFormationId;
         started = true;
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public List<PartitionId> getDamagedPartitions() {
+        return damagedPartitions;
     }
 
     @Override

@@ -142,6 +142,16 @@ class FetchTest {
     }
 
     @Test
+    void reportsLostRecordsWithAnErrorThatClientsRaise() {
+        addBatches(0, 10);
+        partition.readStatus = ReadStatus.LOST;
+
+        assertThat(getError(
+                        sendFetch(createFetch(topic, createPosition(0, 0)), 6).getFirst()))
+                .isEqualTo(Errors.CORRUPT_MESSAGE);
+    }
+
+    @Test
     void reportsAFailedReadWithAnErrorThatTheVersionKnows() {
         addBatches(0, 10);
         partition.readStatus = ReadStatus.FAILED;

@@ -3,6 +3,7 @@ package io.runflat.metadata;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,26 @@ public record BrokerInfo(
         boolean fenced,
         boolean shuttingDown) {
 
-    /** {@code witnessSequence} is a WAL sequence number that the directory has reported durable. */
-    public record Directory(DirectoryId id, DirectoryHealth health, long witnessSequence) {}
+    /**
+     * @param witnessSequence a WAL sequence number that the directory has reported durable
+     * @param damagedPartitions the replicas that have corrupt or lost ranges, or null if there is none
+     */
+    public record Directory(
+            DirectoryId id,
+            DirectoryHealth health,
+            long witnessSequence,
+            @Nullable List<PartitionId> damagedPartitions) {
+        public Directory(DirectoryId id, DirectoryHealth health, long witnessSequence) {
+            this(id, health, witnessSequence, null);
+        }
+    }
+
+    /** Returns whether the broker last reported that it cannot read some committed records of the partition. */
+    public boolean hasDamagedReplica(PartitionId partitionId) {
+        return directories.stream()
+                .map(Directory::damagedPartitions)
+                .anyMatch(damaged -> damaged != null && damaged.contains(partitionId));
+    }
 
     /** Returns whether a replica in {@code directoryId} may join any ISR. */
     public boolean isAdmissible(DirectoryId directoryId) {

@@ -1,8 +1,10 @@
 package io.runflat.metadata;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,16 @@ public record PartitionInfo(
     public boolean canAdmit(BrokerInfo broker, DirectoryId directoryId, IntFunction<@Nullable BrokerInfo> findBroker) {
         return broker.isAdmissible(directoryId)
                 || (broker.isWritable(directoryId) && !broker.shuttingDown() && lacksWritableReplicas(findBroker));
+    }
+
+    /** Returns whether a target replica is damaged, so that an undamaged one that is to go may have the last good copy. */
+    public boolean isReassignmentAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
+        Predicate<Integer> isDamaged = brokerId -> {
+            BrokerInfo broker = findBroker.apply(brokerId);
+            return broker != null && broker.hasDamagedReplica(partitionId);
+        };
+        return targetReplicas.stream().anyMatch(isDamaged)
+                && !getRemovingReplicas().stream().allMatch(isDamaged);
     }
 
     public DirectoryId getDirectoryId(int brokerId) {

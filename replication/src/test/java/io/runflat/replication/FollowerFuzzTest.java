@@ -10,12 +10,17 @@ import io.runflat.common.RecordBatches;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.RepairResponse;
 import io.runflat.replication.protocol.SessionKind;
+import io.runflat.storage.LogConfig;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
 import io.runflat.testkit.fuzz.RawPeer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -29,7 +34,7 @@ class FollowerFuzzTest extends FuzzTest {
     private static final int LEADER_EPOCH = 2;
     private static final int PRODUCER_ID = 7;
 
-    /** Broker 2 follows the peer. It has two committed batches and an uncommitted one, all of epoch 0. */
+    /** Broker 2 follows the peer. It has two committed batches in a corrupt segment and an uncommitted one, all of epoch 0. */
     private static final class Fixture {
         final TestCluster cluster = new TestCluster();
         final TestBroker follower = cluster.getBroker(2);
@@ -39,6 +44,7 @@ class FollowerFuzzTest extends FuzzTest {
             TestBroker leader = cluster.getBroker(1);
             cluster.waitForResult(leader.append(0, PRODUCER_ID, 0, 0));
             cluster.commitValues(1);
+            flushCommittedBatches();
             cluster.getBroker(3).crash();
             leader.append(2, PRODUCER_ID, 0, 1);
             cluster.waitUntil(() -> follower.getLog().getDurableOffset() == 3);
@@ -47,8 +53,28 @@ class FollowerFuzzTest extends FuzzTest {
             SERVICES.forEach(peer::registerService);
             cluster.leaderEpoch = LEADER_EPOCH - 1;
             cluster.elect(1, List.of(1, 2));
-            ((PartitionLog.Listener) follower.getPartition()).onCorruptionFound(0, 2);
+            corruptSegment();
             cluster.waitUntil(() -> SERVICES.stream().allMatch(service -> peer.findFirstMessage(service) != null));
+        }
+
+        private void flushCommittedBatches() {
+            cluster.waitUntil(() -> follower.getLog().getCommittedOffset() == 2);
+            follower.getLog().setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 1 << 20, 1));
+            cluster.waitUntil(() -> !listSegments().isEmpty());
+        }
+
+        private void corruptSegment() {
+            try {
+                follower.fileSystem.corruptByte(listSegments().getFirst(), 100);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private List<Path> listSegments() {
+            return follower.fileSystem.listFiles().stream()
+                    .filter(file -> file.toString().endsWith(".log"))
+                    .toList();
         }
     }
 
@@ -60,7 +86,7 @@ class FollowerFuzzTest extends FuzzTest {
         LogSnapshot snapshot = new LogSnapshot(
                 new LogPosition(1, 10),
                 fixture.follower.getLog().createSnapshot().state());
-        ByteBuf repair = Unpooled.buffer().writeLong(0);
+        ByteBuf repair = Unpooled.buffer().writeZero(RepairResponse.SIZE);
         RecordBatches.writeEmptyBatch(repair, 0, 0, 2);
         return List.of(
                 createSeed(message -> {

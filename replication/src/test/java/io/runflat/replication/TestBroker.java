@@ -81,7 +81,7 @@ final class TestBroker {
                 new IoLoops(walLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
         directory = scheduler.runUntilComplete(DataDirectories.open(
                 Path.of("/data"),
-                StorageConfig.createTiny(),
+                StorageConfig.createTiny().withScrub(new StorageConfig.Scrub(1 << 20, 5_000)),
                 fileSystem,
                 List.of(shardLoop),
                 ioLoops,
@@ -161,10 +161,13 @@ final class TestBroker {
 
     /** Returns the values from the log start to the high watermark, retrying cold and corrupt reads. */
     List<Long> readCommitted() {
+        return readRange(getPartition().getLogStartOffset(), Long.MAX_VALUE);
+    }
+
+    List<Long> readRange(long startOffset, long endOffset) {
         List<Long> values = new ArrayList<>();
-        long startOffset = getPartition().getLogStartOffset();
         long deadlineMs = scheduler.getNowMs() + 10_000;
-        while (startOffset + values.size() < getPartition().getHighWatermark()) {
+        while (startOffset + values.size() < Math.min(endOffset, getPartition().getHighWatermark())) {
             if (scheduler.getNowMs() > deadlineMs) {
                 throw new AssertionError(
                         "Read of broker " + id + " stopped at offset " + (startOffset + values.size()));
@@ -177,6 +180,6 @@ final class TestBroker {
                     });
             scheduler.runForMs(status == ReadStatus.OK ? 0 : 5);
         }
-        return values;
+        return values.subList(0, (int) Math.min(values.size(), endOffset - startOffset));
     }
 }

@@ -139,6 +139,9 @@ public final class ClusterSimulator {
     private List<String> findRecoveryProblems() {
         List<String> problems = convergence.findMetadataProblems();
         clients.stream().filter(client -> !client.isFinished()).forEach(client -> problems.add(client + " is blocked"));
+        if (problems.isEmpty()) {
+            problems.addAll(convergence.findUnscrubbedBrokers());
+        }
         return problems.isEmpty() ? convergence.findUnreadReplicas() : problems;
     }
 

@@ -2,7 +2,9 @@ package io.runflat.storage;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,6 +34,9 @@ public interface DataDirectory {
 
     /** The memory that cannot be evicted, which {@link StorageConfig.Memory#getPinnedLimitBytes} limits. */
     long getPinnedBytes();
+
+    /** The partitions whose logs have known {@link LogDamage damage}. */
+    List<PartitionId> getDamagedPartitions();
 
     /** Durably replaces the ID with a random one and keeps the data. Allowed only before {@link #start}. */
     CompletableFuture<Void> replaceId();

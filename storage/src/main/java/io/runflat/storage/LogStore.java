@@ -35,4 +35,7 @@ public interface LogStore {
 
     /** The size of this shard's appends that are not yet durable. */
     long getUnsyncedBytes();
+
+    /** The number of scrub passes over this shard's segments that this process has completed. */
+    long getScrubPassCount();
 }

@@ -22,7 +22,7 @@ public interface PartitionLog {
         /** A read that returned {@link ReadStatus#PENDING} may now have another result. */
         void onReadReady();
 
-        /** A read found corrupt segment data in these committed offsets; see {@link #repairRange}. */
+        /** A read or the scrub found new corruption in these committed offsets; see {@link #getDamage}. */
         void onCorruptionFound(long startOffset, long endOffset);
     }
 
@@ -113,9 +113,5 @@ public interface PartitionLog {
     /** Finds the first committed batch with the highest maximum timestamp. */
     void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback);
 
-    /**
-     * Rewrites corrupt data with consecutive batches from a peer, which start at the start offset of a reported range
-     * or at most at the log's start offset, and are copied before the call returns. Any part that remains corrupt is reported again by the next read.
-     */
-    void repairRange(ByteBuf batches);
+    LogDamage getDamage();
 }

@@ -6,5 +6,7 @@ public enum ReadStatus {
     /** The first batch is not in memory. A disk read has started, and the log's listener is told when it ends. */
     PENDING,
     /** The first batch is corrupt or the directory has failed. */
-    FAILED
+    FAILED,
+    /** No replica could supply the first batch; see {@link LogDamage}. */
+    LOST
 }

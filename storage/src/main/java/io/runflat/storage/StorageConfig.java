@@ -5,7 +5,7 @@ import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 import java.util.concurrent.TimeUnit;
 
 /** The sizes and intervals of one data directory. Any of them may change between restarts. */
-public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing sharing, Timing timing) {
+public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing sharing, Timing timing, Scrub scrub) {
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final long GIB = 1024L * MIB;
@@ -119,6 +119,24 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     }
 
     /**
+     * @param bytesPerSecond the highest read rate of the scrub; 0 disables it
+     * @param intervalMs the shortest time between the starts of two passes
+     */
+    public record Scrub(long bytesPerSecond, long intervalMs) {
+        public static final Scrub DEFAULT = new Scrub(32L * MIB, TimeUnit.MINUTES.toMillis(10));
+        public static final Scrub DISABLED = new Scrub(0, DEFAULT.intervalMs);
+
+        public Scrub {
+            requireAtLeast("bytesPerSecond", bytesPerSecond, 0);
+            requireAtLeast("intervalMs", intervalMs, 1);
+        }
+
+        public boolean isEnabled() {
+            return bytesPerSecond > 0;
+        }
+    }
+
+    /**
      * Derives the defaults. The memory budget is a quarter of {@code machineMemoryBytes}, between 128 MiB and 2 GiB.
      *
      * @param machineMemoryBytes the memory of the machine or container, divided by the number of data directories
@@ -133,7 +151,8 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
                 new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(MIB, 2 * MIB, 32 * KIB, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
                 new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
-                new Timing(100, 1_000, TimeUnit.MINUTES.toMillis(10), 2_500, 10_000, TimeUnit.DAYS.toMillis(1)));
+                new Timing(100, 1_000, TimeUnit.MINUTES.toMillis(10), 2_500, 10_000, TimeUnit.DAYS.toMillis(1)),
+                Scrub.DEFAULT);
     }
 
     /** Returns sizes for simulations: a few hundred KB reach recycling, checkpoints, eviction and cold reads. */
@@ -143,20 +162,30 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
                 new Wal(64 * KIB, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(8 * KIB, 4 * KIB, KIB, 2 * KIB, 64 * KIB),
                 new Sharing(KIB, 0.2, 2, 128 * KIB),
-                new Timing(100, 500, 5_000, 2_500, 3_000, TimeUnit.DAYS.toMillis(1)));
+                new Timing(100, 500, 5_000, 2_500, 3_000, TimeUnit.DAYS.toMillis(1)),
+                Scrub.DISABLED);
     }
 
     public StorageConfig withMemoryBudget(long budgetBytes) {
         return new StorageConfig(
-                new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes), wal, segments, sharing, timing);
+                new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes),
+                wal,
+                segments,
+                sharing,
+                timing,
+                scrub);
     }
 
     public StorageConfig withSharing(Sharing newSharing) {
-        return new StorageConfig(memory, wal, segments, newSharing, timing);
+        return new StorageConfig(memory, wal, segments, newSharing, timing, scrub);
     }
 
     public StorageConfig withTiming(Timing newTiming) {
-        return new StorageConfig(memory, wal, segments, sharing, newTiming);
+        return new StorageConfig(memory, wal, segments, sharing, newTiming, scrub);
+    }
+
+    public StorageConfig withScrub(Scrub newScrub) {
+        return new StorageConfig(memory, wal, segments, sharing, timing, newScrub);
     }
 
     private static void requireAtLeast(String name, long value, long minimum) {

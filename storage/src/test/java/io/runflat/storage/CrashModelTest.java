@@ -88,6 +88,7 @@ final class CrashModelTest {
                 storage.shardCount = random.nextInt(1, 4);
                 storage.config = StorageConfig.createTiny()
                         .withMemoryBudget(random.nextInt(64, 192) * 1024L)
+                        .withScrub(new StorageConfig.Scrub(1 << 20, 500))
                         .withSharing(new StorageConfig.Sharing(
                                 random.nextInt(61, 1_000),
                                 random.nextDouble(0.3),
@@ -98,6 +99,7 @@ final class CrashModelTest {
                 assertThat(storage.directory.getId()).isEqualTo(id);
                 assertThat(storage.directory.getDurableSequence()).isGreaterThanOrEqualTo(sequence);
                 logs.forEach(ModelledLog::checkRecoveredState);
+                assertThat(storage.directory.getDamagedPartitions()).isEmpty();
                 storage.scheduler.runUntilComplete(storage.directory.start(SimulatedStorage.FORMATION_ID));
             }
             return storage.scheduler.getFingerprint();

@@ -112,8 +112,7 @@ final class SegmentDamageTest {
         assertThat(storage.readOnce(log, 50, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
 
         List<TestBatch> visible = batches.subList(50, batches.size());
-        log.repairRange(TestBatch.encodeBatches(visible));
-        storage.scheduler.runForMs(100);
+        storage.repairRange(log, visible);
         storage.restartAfterPowerLoss();
 
         storage.assertLogEndsWith(storage.findLog(0), visible);
@@ -126,8 +125,7 @@ final class SegmentDamageTest {
     void repairIgnoresBatchesOfAnotherEpoch() throws IOException {
         storage.fileSystem.corruptByte(segment, SEGMENT_HEADER_SIZE + 100);
         PartitionLog log = restartWithListener();
-        log.repairRange(new TestBatch(9, 0, 1, BATCH_SIZE, 0, -1, -1).encodeBatch());
-        storage.scheduler.runForMs(100);
+        storage.repairRange(log, List.of(new TestBatch(9, 0, 1, BATCH_SIZE, 0, -1, -1)));
 
         assertThat(storage.readOnce(log, 0, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
     }
@@ -152,10 +150,9 @@ final class SegmentDamageTest {
             if (actual.equals(expected)) {
                 break;
             }
-            long[] range = reportedRanges.getLast();
-            log.repairRange(TestBatch.encodeBatches(
-                    batches.subList((int) range[0], (int) Math.min(range[1], range[0] + maxBatchCount))));
-            storage.scheduler.runForMs(100);
+            OffsetRange range = log.getDamage().findCorruptRange(0);
+            long endOffset = Math.min(range.endOffset(), range.startOffset() + maxBatchCount);
+            storage.repairRange(log, batches.subList((int) range.startOffset(), (int) endOffset));
         }
         storage.restartAfterPowerLoss();
         storage.assertLogEndsWith(storage.findLog(0), batches);

@@ -178,10 +178,10 @@ final class SharedFileTest {
         for (int count = 0;
                 count < BATCH_COUNT && storage.readToEnd(log, 0).readableBytes() < BATCH_COUNT * BATCH_SIZE;
                 count++) {
-            long[] range = reportedRanges.getLast();
-            assertThat(storage.readOnce(log, range[0], 1, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
-            log.repairRange(TestBatch.encodeBatches(batches.subList((int) range[0], (int) range[1])));
-            storage.scheduler.runForMs(100);
+            OffsetRange range = log.getDamage().findCorruptRange(0);
+            assertThat(storage.readOnce(log, range.startOffset(), 1, Unpooled.buffer()))
+                    .isEqualTo(ReadStatus.FAILED);
+            storage.repairRange(log, batches.subList((int) range.startOffset(), (int) range.endOffset()));
         }
         storage.restartAfterPowerLoss();
         storage.assertLogEndsWith(storage.findLog(0), batches);

@@ -143,7 +143,7 @@ final class SimulatedStorage {
         long nextOffset = offset;
         while (nextOffset < log.getEndOffset()) {
             int index = output.writerIndex();
-            if (readOnce(log, nextOffset, 3_000, output) == ReadStatus.FAILED) {
+            if (readOnce(log, nextOffset, 3_000, output) != ReadStatus.OK) {
                 break;
             }
             for (; index < output.writerIndex(); index += RecordBatches.getSize(output, index)) {
@@ -151,6 +151,14 @@ final class SimulatedStorage {
             }
         }
         return output;
+    }
+
+    /** Acts as a peer, and waits until the result is published. */
+    void repairRange(PartitionLog log, List<TestBatch> batches) {
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        log.getDamage().repairRange(TestBatch.encodeBatches(batches), () -> finished.complete(null));
+        scheduler.runUntilComplete(finished);
+        scheduler.runForMs(config.timing().tickMs() + 1);
     }
 
     void assertLogEndsWith(PartitionLog log, List<TestBatch> expected) {

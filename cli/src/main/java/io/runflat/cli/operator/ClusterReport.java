@@ -31,6 +31,7 @@ record ClusterReport(
         List<Summary> offlinePartitions,
         List<Summary> belowMinIsrPartitions,
         List<Summary> underReplicatedPartitions,
+        List<Summary> damagedPartitions,
         List<Summary> reassigningPartitions) {
 
     enum Health {
@@ -74,7 +75,12 @@ record ClusterReport(
                 image, partitions, partition -> !partition.isOffline() && partition.isBelowMinIsr(image));
         List<Summary> underReplicated = selectPartitions(
                 image, partitions, partition -> !partition.isBelowMinIsr(image) && partition.isUnderReplicated(image));
+        List<Summary> damaged = selectPartitions(
+                image,
+                partitions,
+                partition -> !partition.getDamagedReplicas(image).isEmpty());
         boolean isRedundant = underReplicated.isEmpty()
+                && damaged.isEmpty()
                 && brokers.stream().allMatch(Broker::isHealthy)
                 && controllers.stream().allMatch(Controller::isHealthy);
         Health health = isRedundant ? Health.HEALTHY : Health.DEGRADED;
@@ -90,11 +96,12 @@ record ClusterReport(
                 offline,
                 belowMinIsr,
                 underReplicated,
+                damaged,
                 selectPartitions(image, partitions, NamedPartition::isReassigning));
     }
 
     String describeHealth() {
-        return "%s: %d of %d controllers, %d of %d brokers; %d partitions: %d offline, %d below min.insync.replicas, %d under-replicated, %d reassigning"
+        return "%s: %d of %d controllers, %d of %d brokers; %d partitions: %d offline, %d below min.insync.replicas, %d under-replicated, %d damaged, %d reassigning"
                 .formatted(
                         health,
                         controllers.stream().filter(Controller::isHealthy).count(),
@@ -105,6 +112,7 @@ record ClusterReport(
                         offlinePartitions.size(),
                         belowMinIsrPartitions.size(),
                         underReplicatedPartitions.size(),
+                        damagedPartitions.size(),
                         reassigningPartitions.size());
     }
 
@@ -132,6 +140,7 @@ record ClusterReport(
         printPartitions(output, "Offline", offlinePartitions);
         printPartitions(output, "Below min.insync.replicas", belowMinIsrPartitions);
         printPartitions(output, "Under-replicated", underReplicatedPartitions);
+        printPartitions(output, "Damaged", damagedPartitions);
         printPartitions(output, "Reassigning", reassigningPartitions);
     }
 

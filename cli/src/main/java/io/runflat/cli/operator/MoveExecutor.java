@@ -145,6 +145,9 @@ final class MoveExecutor {
                 if (ClusterSession.requireBroker(image, brokerId).fenced()) {
                     return "; " + name + " waits for broker " + brokerId + ", which is fenced";
                 }
+                if (partition.getDamagedReplicas(image).contains(brokerId)) {
+                    return "; " + name + " waits for the repair of its replica on broker " + brokerId;
+                }
             }
         }
         return "";

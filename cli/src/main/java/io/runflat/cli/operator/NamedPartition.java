@@ -17,10 +17,11 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
             List<Integer> replicas,
             List<Integer> isr,
             int minInsyncReplicas,
-            List<Integer> targetReplicas) {
+            List<Integer> targetReplicas,
+            List<Integer> damagedReplicas) {
         @Override
         public String toString() {
-            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s"
+            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s"
                     .formatted(
                             topic,
                             partition,
@@ -28,7 +29,8 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                             replicas,
                             isr,
                             minInsyncReplicas,
-                            targetReplicas.isEmpty() ? "" : ", moving to " + targetReplicas);
+                            targetReplicas.isEmpty() ? "" : ", moving to " + targetReplicas,
+                            damagedReplicas.isEmpty() ? "" : ", damaged on " + damagedReplicas);
         }
     }
 
@@ -61,16 +63,20 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
         return getWritableIsr(image).size() < info.minInsyncReplicas();
     }
 
-    /** Returns whether stopping {@code brokerId} would stop the writes, or delay the recovery election. */
+    /** Returns whether stopping {@code brokerId} would stop the writes, delay the recovery election, or leave too few good copies. */
     boolean dependsOnBroker(ClusterImage image, int brokerId) {
         if (isOffline()) {
             return info.replicas().contains(brokerId);
         }
+        List<Integer> damagedReplicas = getDamagedReplicas(image);
         long otherHealthyCount = info.isr().stream()
                 .filter(id -> id != brokerId
+                        && !damagedReplicas.contains(id)
                         && ClusterSession.requireBroker(image, id).isAdmissible(info.getDirectoryId(id)))
                 .count();
-        return info.isr().contains(brokerId) && otherHealthyCount < info.minInsyncReplicas();
+        // A replica outside the ISR may have the only good copy of a damaged range.
+        List<Integer> neededReplicas = damagedReplicas.isEmpty() ? info.isr() : info.replicas();
+        return neededReplicas.contains(brokerId) && otherHealthyCount < info.minInsyncReplicas();
     }
 
     Summary createSummary(ClusterImage image) {
@@ -81,7 +87,16 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                 info.replicas(),
                 getWritableIsr(image),
                 info.minInsyncReplicas(),
-                info.targetReplicas());
+                info.targetReplicas(),
+                getDamagedReplicas(image));
+    }
+
+    /** The replicas that cannot read some committed records. They may be in the ISR. */
+    List<Integer> getDamagedReplicas(ClusterImage image) {
+        return info.replicas().stream()
+                .filter(brokerId ->
+                        ClusterSession.requireBroker(image, brokerId).hasDamagedReplica(id))
+                .toList();
     }
 
     /** The ISR never shrinks below its minimum, so it can contain members that store nothing. */

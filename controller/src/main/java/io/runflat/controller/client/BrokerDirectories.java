@@ -3,6 +3,7 @@ package io.runflat.controller.client;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.storage.DataDirectory;
 import java.util.Collections;
@@ -32,9 +33,17 @@ final class BrokerDirectories {
     List<DirectoryStatus> getStatuses() {
         return directories.stream()
                 .filter(directory -> !directory.getId().equals(DirectoryId.NONE))
-                .map(directory ->
-                        new DirectoryStatus(directory.getId(), getHealth(directory), directory.getDurableSequence()))
+                .map(this::getStatus)
                 .toList();
+    }
+
+    private DirectoryStatus getStatus(DataDirectory directory) {
+        List<PartitionId> damaged = directory.getDamagedPartitions();
+        return new DirectoryStatus(
+                directory.getId(),
+                getHealth(directory),
+                directory.getDurableSequence(),
+                damaged.isEmpty() ? null : damaged);
     }
 
     List<DirectoryHealth> getHealths() {

@@ -104,6 +104,9 @@ final class PartitionReader implements BatchSink {
             if (status == ReadStatus.FAILED) {
                 return failPartition(partition, Errors.KAFKA_STORAGE_ERROR);
             }
+            if (status == ReadStatus.LOST) {
+                return failPartition(partition, Errors.CORRUPT_MESSAGE);
+            }
             if (buffer.getSizeBytes() == responseBytes) {
                 return Result.LIMITED;
             }

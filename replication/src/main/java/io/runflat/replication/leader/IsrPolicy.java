@@ -99,7 +99,8 @@ final class IsrPolicy {
         long highWatermark = replica.getLog().getCommittedOffset();
         boolean copyCountRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
         if (!proposer.hasOpenProposal()) {
-            if (replicaSet.canDropOldReplicas(highWatermark)) {
+            if (replicaSet.canDropOldReplicas(highWatermark)
+                    && !info.isReassignmentAwaitingRepair(replica.getId(), shard::findBroker)) {
                 proposer.propose(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
             } else if (copyCountRaised && replicaSet.hasRequiredCopies(highWatermark)) {
                 proposer.propose(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());

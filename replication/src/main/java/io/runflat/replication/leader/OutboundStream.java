@@ -180,6 +180,12 @@ final class OutboundStream implements BatchSink {
             currentMessage = message;
             status = log.read(sentOffset, endOffset, chunkEndIndex - batchesIndex, true, this);
             currentMessage = null;
+            if (status == ReadStatus.LOST) {
+                // The follower refuses reads of these offsets too, but can replicate all that follows.
+                CodeProbes.recordHit("replication.placeholder_sent");
+                sentOffset = log.getDamage().writePlaceholder(sentOffset, endOffset, message);
+                status = ReadStatus.OK;
+            }
         }
         LeaderMessages.finishData(message, batchesIndex);
         return status;

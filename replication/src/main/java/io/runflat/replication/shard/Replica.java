@@ -14,13 +14,13 @@ import io.runflat.replication.follower.LeaderSessions;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.repair.RangeRepairer;
+import io.runflat.replication.repair.RepairScheduler;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
-import io.runflat.transport.Transport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +37,17 @@ final class Replica implements Partition, PartitionLog.Listener {
     private @Nullable Follower follower;
     private boolean closed;
 
-    Replica(ReplicaState state, ProposalBatcher proposals, LeaderSessions leaderSessions, Transport transport) {
+    Replica(ReplicaState state, ProposalBatcher proposals, LeaderSessions leaderSessions, RepairScheduler repairs) {
         this.state = state;
         this.log = state.getLog();
         this.proposals = proposals;
         this.leaderSessions = leaderSessions;
         this.appendQueue = new AppendQueue(this, state);
-        this.repairer = new RangeRepairer(state, transport);
+        this.repairer = new RangeRepairer(state, repairs);
         log.setListener(this);
         applyConfig();
         startRole();
+        repairer.requestRepair();
     }
 
     ReplicaState getState() {
@@ -136,9 +137,7 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public void onCorruptionFound(long startOffset, long endOffset) {
-        if (!closed) {
-            repairer.requestRepair(startOffset, endOffset);
-        }
+        repairer.requestRepair();
     }
 
     @Override

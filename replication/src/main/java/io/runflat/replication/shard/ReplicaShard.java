@@ -14,6 +14,7 @@ import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.repair.RepairScheduler;
 import io.runflat.replication.repair.RepairService;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -34,7 +35,7 @@ final class ReplicaShard implements Shard {
     private final int shardCount;
     private final ShardContext context;
     private final ShardLogs logs;
-    private final Transport transport;
+    private final RepairScheduler repairs;
     private final ProposalBatcher proposals;
     private final LeaderSessions leaderSessions;
     private final FollowerSessions followerSessions;
@@ -53,8 +54,8 @@ final class ReplicaShard implements Shard {
         this.shardCount = shardCount;
         this.context = context;
         this.logs = logs;
-        this.transport = transport;
         this.proposals = new ProposalBatcher(context, controller);
+        this.repairs = new RepairScheduler(context.getLoop(), transport);
         this.leaderSessions = new LeaderSessions(context, transport);
         this.followerSessions = new FollowerSessions(context, this::findLeader);
         this.positionReporter = new PositionReporter(context, controller, replicas.values());
@@ -140,7 +141,7 @@ final class ReplicaShard implements Shard {
         }
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
-            Replica replica = new Replica(state, proposals, leaderSessions, transport);
+            Replica replica = new Replica(state, proposals, leaderSessions, repairs);
             replicas.put(partitionId, replica);
             replicaListeners.forEach(listener -> listener.accept(replica));
         }

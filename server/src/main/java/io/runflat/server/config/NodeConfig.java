@@ -115,6 +115,9 @@ public final class NodeConfig {
         StorageConfig defaults = StorageConfig.createDefault(memoryBytesPerDirectory, volumeBytes);
         StorageConfig.Timing timing = defaults.timing();
         return defaults.withMemoryBudget(values.getValue(Settings.STORAGE_MEMORY_BYTES))
+                .withScrub(new StorageConfig.Scrub(
+                        values.getValue(Settings.STORAGE_SCRUB_BYTES_PER_SECOND),
+                        values.getValue(Settings.STORAGE_SCRUB_INTERVAL_MS)))
                 .withTiming(new StorageConfig.Timing(
                         timing.tickMs(),
                         timing.retentionCheckMs(),

@@ -12,6 +12,7 @@ import io.runflat.controller.ControllerConfig;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.storage.StorageConfig;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
@@ -116,6 +117,18 @@ final class Settings {
             null,
             "Off-heap memory per data directory for unwritten data and caches; it sets how long a stall is absorbed."
                     + " Default: a quarter of the memory divided by the directories, from 128 MiB to 2 GiB.");
+    static final Setting<Long> STORAGE_SCRUB_BYTES_PER_SECOND = define(
+            "storage.scrub.bytes.per.second",
+            BROKER,
+            createLongRange(0, Long.MAX_VALUE),
+            StorageConfig.Scrub.DEFAULT.bytesPerSecond(),
+            "The highest rate at which each data directory reads its segments to find corruption. 0 disables the scrub.");
+    static final Setting<Long> STORAGE_SCRUB_INTERVAL_MS = define(
+            "storage.scrub.interval.ms",
+            BROKER,
+            createLongRange(1_000, Integer.MAX_VALUE),
+            StorageConfig.Scrub.DEFAULT.intervalMs(),
+            "The shortest time between the starts of two scrub passes. A restart starts or resumes one at once.");
     static final Setting<Long> QUEUED_MAX_REQUEST_BYTES = define(
             "queued.max.request.bytes",
             BROKER,

@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.ScheduledTask;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
+import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.common.file.ForwardingFileSystem;
 import io.runflat.storage.DataDirectories;
 import io.runflat.storage.DataDirectory;
@@ -12,8 +13,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +31,12 @@ final class DirectoryOpener {
     private static final long CHECK_INTERVAL_MS = 500;
     private static final long PROGRESS_TIMEOUT_MS = 15_000;
 
-    /** Recovery opens each WAL file separately, so the opened files measure its progress. */
+    /** Recovery opens each WAL file separately, so the opened files measure its progress. A recovery that waits for free space opens the same files again. */
     private static final class Attempt extends ForwardingFileSystem {
         private final Path path;
+        /** Null once the directory is open. */
+        private volatile @Nullable Set<Path> openedFiles = ConcurrentHashMap.newKeySet();
+
         private volatile boolean hasProgressed;
         private long stalledMs;
         private boolean hasEnded;
@@ -43,7 +49,10 @@ final class DirectoryOpener {
 
         @Override
         public FileHandle openFile(Path file, OpenMode mode) throws IOException {
-            hasProgressed = true;
+            Set<Path> files = openedFiles;
+            if (files != null && files.add(file)) {
+                hasProgressed = true;
+            }
             return super.openFile(file, mode);
         }
     }
@@ -83,6 +92,7 @@ final class DirectoryOpener {
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for an unused directory.
     private void handleResult(Attempt attempt, @Nullable DataDirectory directory, @Nullable Throwable error) {
+        attempt.openedFiles = null;
         if (error instanceof IOException) {
             LOG.error(
                     "Cannot open data directory {}, so its replicas are offline until a restart. Check its mount and permissions: {}",

@@ -23,6 +23,7 @@ public final class ConvergenceChecker {
     private final SimulatedCluster cluster;
     private final HistoryChecker history;
     private final Map<ReplicaId, Long> readOffsets = new HashMap<>();
+    private final Map<Integer, ScrubChecker> scrubCheckers = new HashMap<>();
 
     public ConvergenceChecker(SimulatedCluster cluster, HistoryChecker history) {
         this.cluster = cluster;
@@ -48,6 +49,24 @@ public final class ConvergenceChecker {
                     || !info.targetReplicas().isEmpty()
                     || info.handoverTarget() != PartitionInfo.NO_BROKER) {
                 problems.add(partitionId + " is not fully replicated: " + info);
+            }
+        }
+        return problems;
+    }
+
+    /** The scrub alone must find and repair all damage: afterwards, no read of that broker may fail. */
+    public List<String> findUnscrubbedBrokers() {
+        List<String> problems = new ArrayList<>();
+        for (SimulatedBroker broker : cluster.getBrokers()) {
+            if (!broker.hasUnscrubbedDamage()) {
+                continue;
+            }
+            if (scrubCheckers
+                    .computeIfAbsent(broker.getNodeId(), _ -> new ScrubChecker(broker))
+                    .isScrubbedAndRepaired()) {
+                broker.markScrubbed();
+            } else {
+                problems.add(broker + " has not scrubbed and repaired its segments");
             }
         }
         return problems;

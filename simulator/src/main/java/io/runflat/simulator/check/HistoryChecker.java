@@ -109,8 +109,14 @@ public final class HistoryChecker {
                 offset,
                 partition.getHighWatermark());
         checkPromise(
+                status != ReadStatus.LOST,
+                "P1: %s has declared offset %d of %s lost",
+                broker,
+                offset,
+                partition.getId());
+        checkPromise(
                 status != ReadStatus.FAILED || broker.mayFailReads(),
-                "P6: %s has no damaged disk but cannot read %s at offset %d",
+                "P6: %s has no unscrubbed damage but cannot read %s at offset %d",
                 broker,
                 partition.getId(),
                 offset);

@@ -66,6 +66,7 @@ public final class SimulatedBroker extends SimulatedMachine {
     private @Nullable BrokerNode node;
     private long errorCountAtStart;
     private boolean shuttingDown;
+    private boolean scrubbed;
 
     /** From the latest request, so that the final shutdown overrides the restart of one that is in progress. */
     private long shutdownDowntimeMs;
@@ -118,7 +119,16 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     /** Returns whether anything excuses a failed read of committed data. */
     public boolean mayFailReads() {
-        return shuttingDown || hasSeenIoError() || disks.stream().anyMatch(SimulatedDisk::isDamaged);
+        return shuttingDown || hasSeenIoError() || hasUnscrubbedDamage();
+    }
+
+    public boolean hasUnscrubbedDamage() {
+        return !scrubbed && disks.stream().anyMatch(SimulatedDisk::isDamaged);
+    }
+
+    /** Only after the last fault. */
+    public void markScrubbed() {
+        scrubbed = true;
     }
 
     /** Returns whether a disk has failed an operation of the latest process. */

@@ -80,6 +80,9 @@ public record SimulationConfig(
         StorageConfig tiny = StorageConfig.createTiny();
         StorageConfig.Timing timing = tiny.timing();
         return tiny.withMemoryBudget(tiny.memory().budgetBytes() << (memoryPressure ? 0 : random.nextInt(3)))
+                .withScrub(new StorageConfig.Scrub(
+                        Randomness.drawLogUniform(random, 1 << 20, 1 << 24),
+                        Randomness.drawLogUniform(random, 500, 5_000)))
                 .withSharing(new StorageConfig.Sharing(
                         Randomness.drawLogUniform(random, 64, 2_048),
                         random.nextDouble(0.1),

@@ -1,8 +1,10 @@
 package io.runflat.simulator.fault;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.simulator.check.ConvergenceChecker;
+import io.runflat.simulator.check.ScrubChecker;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Faults that destroy synced data. The promises cover one lost copy, so they hit one broker until the cluster is fully
- * replicated again. Bit rot stays latent until it is read, so after it the target never changes.
+ * replicated again. Bit rot in a segment or index also needs a complete scrub and repair. In other files it stays latent until a restart or a flush, so after it the target never changes.
  */
 final class DataLossFaults {
     private static final Logger LOG = LoggerFactory.getLogger(DataLossFaults.class);
@@ -42,7 +44,9 @@ final class DataLossFaults {
     private final RandomGenerator random;
     private final List<DiskCopy> copies = new ArrayList<>();
     private @Nullable SimulatedBroker damagedBroker;
-    private boolean corrupted;
+    private boolean hasLatentCorruption;
+    private boolean hasCorruptedSegments;
+    private @Nullable ScrubChecker pendingScrub;
 
     DataLossFaults(SimulatedCluster cluster, ConvergenceChecker convergence, FaultTimer timer) {
         this.cluster = cluster;
@@ -83,6 +87,9 @@ final class DataLossFaults {
             stopTarget(broker);
             LOG.info("Restoring {} to directory {} at sequence {}", copy.disk(), copy.directoryId(), copy.sequence());
             copy.disk().markDamaged();
+            if (hasCorruptedSegments) {
+                startScrubCheck(broker);
+            }
             copy.disk().setDetectablyOldId(isBelowWitness(copy) ? copy.directoryId() : DirectoryId.NONE);
             copy.disk().getFileSystem().restoreSnapshot(copy.snapshot());
         }
@@ -93,14 +100,19 @@ final class DataLossFaults {
         SimulatedBroker broker = pickTarget();
         SimulatedDisk disk = Randomness.pickElement(random, broker.getDisks());
         SimulatedFileSystem fileSystem = disk.getFileSystem();
-        List<Path> files = fileSystem.listFiles();
-        if (files.isEmpty() || !cluster.getConfig().toleratesUndetectedLoss()) {
+        boolean hitsAnyFile = cluster.getConfig().toleratesUndetectedLoss() && random.nextBoolean();
+        List<Path> files = fileSystem.listFiles().stream()
+                .filter(file -> hitsAnyFile || isSegmentOrIndex(file))
+                .toList();
+        if (files.isEmpty()) {
             return;
         }
         damagedBroker = broker;
-        corrupted = true;
         disk.markDamaged();
         Path file = Randomness.pickElement(random, files);
+        hasLatentCorruption |= !isSegmentOrIndex(file);
+        hasCorruptedSegments = true;
+        startScrubCheck(broker);
         try {
             int size = (int) fileSystem.getFileSize(file);
             for (int count = random.nextInt(1, 9); count > 0 && size > 0; count--) {
@@ -114,6 +126,16 @@ final class DataLossFaults {
         }
     }
 
+    private static boolean isSegmentOrIndex(Path file) {
+        return file.toString().endsWith(".log") || file.toString().endsWith(".index");
+    }
+
+    private void startScrubCheck(SimulatedBroker broker) {
+        pendingScrub = new ScrubChecker(broker);
+        // Records the current pass counts.
+        boolean _ = pendingScrub.isScrubbedAndRepaired();
+    }
+
     /** One frame may have been durable before the broker knew it. */
     private boolean isBelowWitness(DiskCopy copy) {
         BrokerInfo broker =
@@ -125,7 +147,13 @@ final class DataLossFaults {
     }
 
     private SimulatedBroker pickTarget() {
-        if (!corrupted && convergence.findMetadataProblems().isEmpty()) {
+        if (pendingScrub != null && pendingScrub.isScrubbedAndRepaired()) {
+            CodeProbes.recordHit("fault.bit_rot_scrubbed");
+            pendingScrub = null;
+        }
+        if (!hasLatentCorruption
+                && pendingScrub == null
+                && convergence.findMetadataProblems().isEmpty()) {
             damagedBroker = null;
         }
         return damagedBroker != null ? damagedBroker : Randomness.pickElement(random, cluster.getBrokers());

@@ -13,6 +13,7 @@ import io.runflat.storage.checkpoint.CheckpointSummary;
 import io.runflat.storage.checkpoint.CheckpointWriter;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.io.ScrubPacer;
 import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.LogImage;
 import io.runflat.storage.log.LogReplayer;
@@ -222,9 +223,11 @@ public final class DirectoryRecovery {
 
     private DataDirectory assembleDirectory(FileHandle lock, Identity identity, WalRecovery wal) throws IOException {
         List<Path> orphanFiles = new ArrayList<>(wal.getUnusableFiles());
-        orphanFiles.addAll(segmentFiles.recoverSegments(replayer.getLogs().stream()
+        SegmentFiles.Listing listing = segmentFiles.recoverSegments(replayer.getLogs().stream()
                 .flatMap(log -> log.getSegments().stream())
-                .toList()));
+                .toList());
+        orphanFiles.addAll(listing.orphanFiles());
+        listing.missingSegments().forEach(replayer::recordMissingSegment);
         WalFilePool walFiles = wal.createFilePool();
         DirectoryServices services = new DirectoryServices(
                 context,
@@ -234,6 +237,7 @@ public final class DirectoryRecovery {
                 segmentFiles,
                 segmentWriter,
                 createSegmentReader(),
+                new ScrubPacer(context),
                 new AtomicLong(highestLogId));
         List<ShardLogStore> stores = new ArrayList<>();
         for (int shard = 0; shard < shardLoops.size(); shard++) {

@@ -4,6 +4,7 @@ import static io.runflat.common.Checks.checkState;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import io.runflat.common.file.FileHandle;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
@@ -101,6 +102,13 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public long getPinnedBytes() {
         return monitor.getPinnedBytes();
+    }
+
+    @Override
+    public List<PartitionId> getDamagedPartitions() {
+        return stores.stream()
+                .flatMap(store -> store.getDamagedPartitions().stream())
+                .toList();
     }
 
     @Override

@@ -128,6 +128,10 @@ public final class IoScheduler {
         return startNanos - nowNanos;
     }
 
+    synchronized boolean hasSlowCommitWithin(long periodNanos) {
+        return excessSlowNanos > 0 && clock.getMonotonicNanos() - lastSlowCommitNanos < periodNanos;
+    }
+
     private void recordSlowCommit(long nowNanos, long latencyNanos) {
         CodeProbes.recordHit("storage.slow_commit");
         double remainingNanos = Math.max(0, excessSlowNanos - TOLERATED_SLOW_SHARE * (nowNanos - lastSlowCommitNanos));

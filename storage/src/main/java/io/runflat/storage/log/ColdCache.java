@@ -73,6 +73,7 @@ final class ColdCache {
     /** {@code query} is evaluated when it starts. {@code callback} runs on the shard's loop. */
     void submitQuery(
             Segment segment, EpochHistory epochs, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
+        services.scrubPacer().recordForegroundRead();
         queuedQueries.add(() -> services.segmentReader()
                 .submitQuery(
                         segment,

@@ -1,11 +1,6 @@
 package io.runflat.storage.log;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
-import io.runflat.common.RecordBatches;
-import io.runflat.storage.EpochHistory;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.log.ColdCache.Window;
@@ -13,8 +8,6 @@ import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.segment.ReadResult;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
-import io.runflat.storage.wal.WalSubmitter;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,22 +18,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One log's access to its segments: windows, reads in flight and corrupt ranges. Owned by the shard's event loop. */
+/** One log's access to its segments: windows and reads in flight. Owned by the shard's event loop. */
 final class ColdLogReader {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ColdLogReader.class);
-
-    /** After this time, a read of a corrupt range goes to the disk and reports the range again. */
-    private static final long CORRUPTION_RETRY_MS = 1_000;
-
     private final WalBackedLog log;
     private final ColdCache cache;
     private final NavigableMap<Long, Window> windowsByBaseOffset = new TreeMap<>();
     private final Set<Long> loadingOffsets = new HashSet<>();
-    private final List<ReadResult.Corrupt> corruptRanges = new ArrayList<>();
-    private boolean repairRunning;
 
     ColdLogReader(WalBackedLog log, ColdCache cache) {
         this.log = log;
@@ -67,10 +51,12 @@ final class ColdLogReader {
 
     ReadStatus startRead(long offset) {
         Segment segment = log.state.segments.findSegment(offset);
-        if (segment == null
-                || isCorrupt(offset)
-                || cache.getServices().context().status().isStopped()) {
+        if (segment == null || cache.getServices().context().status().isStopped()) {
             return ReadStatus.FAILED;
+        }
+        ReadStatus damageStatus = log.damage.checkOffset(segment, offset);
+        if (damageStatus != null) {
+            return damageStatus;
         }
         if (loadingOffsets.add(offset)) {
             CodeProbes.recordHit("storage.cold_read");
@@ -94,36 +80,15 @@ final class ColdLogReader {
                 callback.accept(new ReadResult.Unavailable());
                 return;
             }
-            // A segment that retention deleted during the query is not corrupt.
-            if (result instanceof ReadResult.Corrupt range && range.endOffset() > log.state.getFirstBatchOffset()) {
-                reportCorruption(range);
+            if (result instanceof ReadResult.Corrupt range) {
+                log.damage.recordCorruption(range);
             }
             callback.accept(result);
         });
     }
 
-    /** A repair that arrives during another is dropped, which bounds the memory; its range is reported again. */
-    void repairRange(ByteBuf batches, WalSubmitter submitter) {
-        long offset = RecordBatches.getBaseOffset(batches, batches.readerIndex());
-        Segment segment = log.state.segments.findSegment(offset);
-        if (segment == null || repairRunning) {
-            return;
-        }
-        repairRunning = true;
-        ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batches));
-        EpochHistory epochs = log.state.epochs.createCopy();
-        DirectoryServices services = cache.getServices();
-        long firstBatchOffset = log.state.getFirstBatchOffset();
-        // The repair may replace data below firstBatchOffset, so that offset must survive a crash first.
-        submitter.submitBarrier(() -> services.context().background().submitPacedTask(() -> {
-            services.segmentWriter().repairSegment(segment, epochs, copy, firstBatchOffset);
-            cache.getLoop().execute(() -> completeRepair(segment));
-        }));
-    }
-
     void clearWindows() {
         List.copyOf(windowsByBaseOffset.values()).forEach(cache::removeWindow);
-        corruptRanges.clear();
     }
 
     void forgetWindow(Window window) {
@@ -149,37 +114,5 @@ final class ColdLogReader {
             windowsByBaseOffset.put(chunk.getBaseOffset(), window);
         }
         log.notifyListener(PartitionLog.Listener::onReadReady);
-    }
-
-    private void completeRepair(Segment segment) {
-        repairRunning = false;
-        corruptRanges.clear();
-        if (log.state.getSegments().stream().noneMatch(retained -> retained.id() == segment.id())) {
-            // The repair may have recreated the file of a segment that was deleted meanwhile.
-            log.deleteSegmentWhenDurable(segment);
-        }
-        log.notifyListener(PartitionLog.Listener::onReadReady);
-    }
-
-    private boolean isCorrupt(long offset) {
-        for (ReadResult.Corrupt range : corruptRanges) {
-            if (range.startOffset() <= offset && offset < range.endOffset()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private void reportCorruption(ReadResult.Corrupt range) {
-        if (!corruptRanges.contains(range)) {
-            LOGGER.warn(
-                    "Partition {} has corrupt or missing segment data at offsets {} to {}",
-                    log.getPartitionId(),
-                    range.startOffset(),
-                    range.endOffset() - 1);
-            corruptRanges.add(range);
-            cache.getLoop().scheduleMs(CORRUPTION_RETRY_MS, () -> corruptRanges.remove(range));
-            log.notifyListener(listener -> listener.onCorruptionFound(range.startOffset(), range.endOffset()));
-        }
     }
 }

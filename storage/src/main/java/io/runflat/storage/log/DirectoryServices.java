@@ -1,6 +1,7 @@
 package io.runflat.storage.log;
 
 import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.io.ScrubPacer;
 import io.runflat.storage.segment.SegmentFiles;
 import io.runflat.storage.segment.SegmentReader;
 import io.runflat.storage.segment.SegmentWriter;
@@ -16,4 +17,5 @@ public record DirectoryServices(
         SegmentFiles segmentFiles,
         SegmentWriter segmentWriter,
         SegmentReader segmentReader,
+        ScrubPacer scrubPacer,
         AtomicLong highestLogId) {}

@@ -57,7 +57,10 @@ public final class InspectedLog {
         }
         for (Chunk chunk = log.tail.findChunk(offset); chunk != null; chunk = log.tail.findChunk(offset)) {
             int index = chunk.findPosition(offset);
-            if (!visitor.visitBatch(chunk.getBuffer(), index)) {
+            if (RecordBatches.isPlaceholder(chunk.getBuffer(), index)) {
+                visitor.visitCorruptRange(
+                        chunk.getOffsetAt(index), RecordBatches.getEndOffset(chunk.getBuffer(), index));
+            } else if (!visitor.visitBatch(chunk.getBuffer(), index)) {
                 return;
             }
             offset = RecordBatches.getEndOffset(chunk.getBuffer(), index);

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -100,9 +101,15 @@ public final class LogReplayer {
                 log.removeSegmentsBelowStart();
             }
             case RESET -> log.resetTo(LogState.decodePosition(payload), payload, nowMs);
+            case INTEGRITY -> log.restoreIntegrity(payload);
             case DELETE -> removeLog(log);
             case CREATE, BARRIER -> throw new IllegalStateException("Unexpected WAL entry " + header);
         }
+    }
+
+    public void recordMissingSegment(Segment segment) {
+        CodeProbes.recordHit("storage.segment_missing_at_start");
+        Objects.requireNonNull(logsByPartition.get(segment.partitionId())).recordMissingSegment(segment);
     }
 
     private LogState addLog(PartitionId partitionId, long logId) {

@@ -12,6 +12,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.history.EpochTable;
 import io.runflat.storage.history.ProducerTable;
 import io.runflat.storage.memory.Chunk;
@@ -34,9 +35,13 @@ public final class LogState {
     final EpochTable epochs;
     final ProducerTable producers = new ProducerTable();
     final SegmentList segments = new SegmentList();
+    final LogIntegrity integrity = new LogIntegrity();
 
     /** The version of the last WAL entry. */
     long version;
+
+    /** The tail has no placeholder at or above this offset. */
+    long placeholderEndOffset;
 
     private long startOffset;
 
@@ -79,6 +84,11 @@ public final class LogState {
                 "Base offset is not the end offset",
                 baseOffset,
                 tail.getEndOffset());
+        if (RecordBatches.isPlaceholder(source, index)) {
+            long endOffset = RecordBatches.getEndOffset(source, index);
+            placeholderEndOffset = Math.max(placeholderEndOffset, endOffset);
+            integrity.lostRanges.addRange(baseOffset, endOffset);
+        }
         producers.recordBatch(source, index, nowMs);
         return tail.appendBatch(source, index, length);
     }
@@ -90,6 +100,7 @@ public final class LogState {
         checkState(offset <= tail.getEndOffset(), "Truncation beyond the end offset", offset, tail.getEndOffset());
         tail.truncateTo(offset);
         producers.truncateTo(offset);
+        integrity.removeDamage(offset, Long.MAX_VALUE);
         epochs.removeEpochsAbove(position.epoch());
     }
 
@@ -118,6 +129,27 @@ public final class LogState {
             firstBatchOffset = Math.max(firstBatchOffset, segment != null ? segment.baseOffset() : startOffset);
         }
         epochs.removeEpochsEndingBelow(firstBatchOffset);
+        integrity.removeDamage(0, firstBatchOffset);
+    }
+
+    /** Returns the highest end of a damaged range at or below {@code offset}, or 0. */
+    long findDamageEnd(long offset) {
+        return Math.max(integrity.corruptRanges.findLastEnd(offset), integrity.lostRanges.findLastEnd(offset));
+    }
+
+    void restoreIntegrity(ByteBuf input) {
+        integrity.decodeIntegrity(input);
+        integrity.lostRanges.removeRange(tail.getEndOffset(), Long.MAX_VALUE);
+        // Replay keeps in memory what had been flushed, and writes it to a new segment.
+        for (OffsetRange range = integrity.corruptRanges.findRange(tail.getFlushedOffset());
+                range != null;
+                range = integrity.corruptRanges.findRange(tail.getFlushedOffset())) {
+            integrity.removeDamage(Math.max(range.startOffset(), tail.getFlushedOffset()), range.endOffset());
+        }
+    }
+
+    void recordMissingSegment(Segment segment) {
+        integrity.corruptRanges.addRange(Math.max(segment.baseOffset(), firstBatchOffset), segment.endOffset());
     }
 
     /** Returns the removed segments. */
@@ -133,6 +165,7 @@ public final class LogState {
     /** Frees the memory and returns all segments. */
     List<Segment> discardData(long newEndOffset) {
         tail.resetTo(newEndOffset);
+        integrity.removeDamage(0, Long.MAX_VALUE);
         return segments.removeBelow(Long.MAX_VALUE);
     }
 
@@ -177,6 +210,9 @@ public final class LogState {
         output.writeLong(tail.getFlushedOffset()).writeLong(tail.getCommittedOffset());
         encodeHistory(output, Long.MAX_VALUE, nowMs);
         segments.encodeSegments(output);
+        if (!integrity.isInitial()) {
+            integrity.encodeIntegrity(output);
+        }
         return new LogImage(ByteBufUtil.getBytes(output), tail.pinUnflushedRuns(tail.getEndOffset(), Long.MAX_VALUE));
     }
 
@@ -190,6 +226,9 @@ public final class LogState {
         decodeHistory(input, nowMs);
         segments.decodeSegments(partitionId, input);
         unflushedRuns.forEach(run -> appendBatches(run, nowMs));
+        if (input.isReadable()) {
+            restoreIntegrity(input);
+        }
         advanceCommittedOffset(committedOffset);
         checkFormat(
                 0 <= firstBatchOffset && firstBatchOffset <= startOffset && startOffset <= tail.getCommittedOffset(),

@@ -43,6 +43,11 @@ final class SegmentList {
         return low < segments.size() ? segments.get(low) : null;
     }
 
+    boolean containsSegment(Segment segment) {
+        Segment retained = findSegment(segment.baseOffset());
+        return retained != null && retained.id() == segment.id();
+    }
+
     /** Returns null if the next batch, of {@code batchSizeBytes}, starts a new segment. */
     @Nullable
     Segment findAppendableSegment(LogConfig config, int batchSizeBytes, long wallClockMs) {

@@ -35,6 +35,7 @@ public final class ShardLogStore implements LogStore {
     final WalSubmitter submitter;
     final SegmentFlusher flusher;
     final ColdCache coldCache;
+    final Scrubber scrubber;
 
     private final DirectoryStatus status;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
@@ -64,7 +65,9 @@ public final class ShardLogStore implements LogStore {
         this.lastRetentionMs = tickTimeMs;
         this.lastExpirationMs = tickTimeMs;
         this.backlogBytes = memory.getFlushableBytes();
+        this.scrubber = new Scrubber(this, logs.values());
         recoveredLogs.forEach(state -> logs.put(state.partitionId, new WalBackedLog(this, state)));
+        scrubber.publishDamage();
     }
 
     @Override
@@ -125,6 +128,16 @@ public final class ShardLogStore implements LogStore {
         return submitter.getUnsyncedBytes();
     }
 
+    @Override
+    public long getScrubPassCount() {
+        return scrubber.getPassCount();
+    }
+
+    /** As of the last tick. Thread-safe. */
+    public List<PartitionId> getDamagedPartitions() {
+        return scrubber.getDamagedPartitions();
+    }
+
     /** Thread-safe. */
     public long getWalStallNanos(long nowNanos) {
         return submitter.getStallNanos(nowNanos);
@@ -148,7 +161,10 @@ public final class ShardLogStore implements LogStore {
     /** Causes a commit. Completes when all of this shard's earlier operations are durable. Thread-safe. */
     public CompletableFuture<Void> syncWal() {
         CompletableFuture<Void> durable = new CompletableFuture<>();
-        loop.execute(() -> submitter.submitBarrier(() -> durable.complete(null)));
+        loop.execute(() -> {
+            scrubber.persistChanges();
+            submitter.submitBarrier(() -> durable.complete(null));
+        });
         return durable;
     }
 
@@ -198,6 +214,7 @@ public final class ShardLogStore implements LogStore {
         memory.evictExcess();
         coldCache.expireWindows(tickTimeMs);
         flusher.relieveMemory(logs.values());
+        scrubber.runTick();
         if (tickTimeMs - lastRetentionMs >= config.timing().retentionCheckMs()) {
             lastRetentionMs = tickTimeMs;
             applyRetention();

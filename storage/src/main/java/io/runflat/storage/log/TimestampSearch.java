@@ -93,7 +93,10 @@ final class TimestampSearch {
             for (int position = chunk.findPosition(fromOffset); position < end; ) {
                 int size = RecordBatches.getSize(chunk.getBuffer(), position);
                 if (RecordBatches.getMaxTimestamp(chunk.getBuffer(), position) >= timestampMs) {
-                    return new BatchLookup.Found(ByteBufUtil.getBytes(chunk.getBuffer(), position, size));
+                    // A placeholder may stand for the record that the caller needs.
+                    return RecordBatches.isPlaceholder(chunk.getBuffer(), position)
+                            ? new BatchLookup.Failed()
+                            : new BatchLookup.Found(ByteBufUtil.getBytes(chunk.getBuffer(), position, size));
                 }
                 position += size;
             }

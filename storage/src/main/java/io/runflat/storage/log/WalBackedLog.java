@@ -11,6 +11,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
+import io.runflat.storage.LogDamage;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
@@ -30,6 +31,7 @@ final class WalBackedLog implements PartitionLog {
             new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 1L << 30, Long.MAX_VALUE);
 
     final LogState state;
+    final DamageTracker damage;
     final SegmentFlusher.FlushProgress flushProgress = new SegmentFlusher.FlushProgress();
     private final ShardLogStore store;
     private final LogJournal journal;
@@ -46,6 +48,7 @@ final class WalBackedLog implements PartitionLog {
         this.state = state;
         this.journal =
                 new LogJournal(state, store.submitter, store.memory, () -> notifyListener(Listener::onDurableAdvanced));
+        this.damage = new DamageTracker(this, store);
         this.coldReader = new ColdLogReader(this, store.coldCache);
     }
 
@@ -131,6 +134,9 @@ final class WalBackedLog implements PartitionLog {
         if (closed) {
             return;
         }
+        if (RecordBatches.isPlaceholder(source, index)) {
+            store.scrubber.recordChange(this);
+        }
         TailChunk chunk = state.appendBatch(source, index, length, store.getTickTimeMs());
         if (length < store.config.sharing().minBatchBytes()) {
             journal.logBatch(chunk, length);
@@ -142,6 +148,7 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public void truncateTo(LogPosition position) {
         if (!closed && !position.equals(getEndPosition())) {
+            recordRemovalOfDamage();
             state.truncateTo(position);
             journal.limitDurablePosition(position);
             journal.logMutation(EntryHeader.Type.TRUNCATE, LogState.encodePosition(position));
@@ -172,6 +179,7 @@ final class WalBackedLog implements PartitionLog {
         if (closed) {
             return;
         }
+        recordRemovalOfDamage();
         List<Segment> removed =
                 state.resetTo(snapshot.start(), Unpooled.wrappedBuffer(snapshot.state()), store.getTickTimeMs());
         startNextGeneration();
@@ -201,6 +209,10 @@ final class WalBackedLog implements PartitionLog {
             if (end == start) {
                 break;
             }
+            end = tailChunk == null ? end : damage.findPlaceholder(chunk, start, end);
+            if (end == start) {
+                return readBytes > 0 ? ReadStatus.OK : ReadStatus.LOST;
+            }
             sink.acceptBatches(chunk.getBuffer(), start, end - start);
             readBytes += end - start;
             nextOffset = chunk.getOffsetAt(end);
@@ -225,16 +237,21 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void repairRange(ByteBuf batches) {
-        if (closed || !RecordBatches.isValid(batches, batches.readerIndex(), batches.writerIndex())) {
-            return;
+    public LogDamage getDamage() {
+        return damage;
+    }
+
+    /** Does nothing unless {@code boundary}, a batch boundary, is between the first batch and the start offset. */
+    void raiseFirstBatchOffset(long boundary) {
+        if (boundary > state.getFirstBatchOffset() && boundary <= getStartOffset()) {
+            changeStart(getStartOffset(), boundary);
         }
-        long baseOffset = RecordBatches.getBaseOffset(batches, batches.readerIndex());
-        if (baseOffset > state.getFirstBatchOffset() && baseOffset <= getStartOffset()) {
-            // Nothing below this boundary is read again, so it needs no repair.
-            changeStart(getStartOffset(), baseOffset);
+    }
+
+    void persistIntegrity() {
+        if (!closed) {
+            journal.logMutation(EntryHeader.Type.INTEGRITY, state.integrity.encodeIntegrity(Unpooled.buffer()));
         }
-        coldReader.repairRange(batches, store.submitter);
     }
 
     LogConfig getConfig() {
@@ -260,6 +277,7 @@ final class WalBackedLog implements PartitionLog {
     }
 
     void deleteData() {
+        recordRemovalOfDamage();
         journal.logMutation(EntryHeader.Type.DELETE, Unpooled.EMPTY_BUFFER);
         store.deleteSegmentsWhenDurable(state.discardData(getEndOffset()));
         closeLog();
@@ -298,14 +316,23 @@ final class WalBackedLog implements PartitionLog {
 
     private void raiseStartOffset(long offset) {
         if (!closed && offset > getStartOffset()) {
-            changeStart(offset, state.getFirstBatchOffset());
+            // A follower starts at the first batch, so that must lie above the damage that is now hidden.
+            changeStart(offset, Math.max(state.getFirstBatchOffset(), state.findDamageEnd(offset)));
             deleteSegmentsBelowStart();
         }
     }
 
     private void changeStart(long startOffset, long knownBoundary) {
+        recordRemovalOfDamage();
         state.advanceStartOffset(startOffset, knownBoundary);
         journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));
+    }
+
+    /** Called before an operation that may remove damaged offsets. */
+    private void recordRemovalOfDamage() {
+        if (state.integrity.isDamaged()) {
+            store.scrubber.recordChange(this);
+        }
     }
 
     private void startNextGeneration() {

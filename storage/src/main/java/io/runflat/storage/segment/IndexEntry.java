@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxTimestampMs the highest timestamp in the segment before the boundary
  */
-record IndexEntry(long offset, long position, long maxTimestampMs) {
+public record IndexEntry(long offset, long position, long maxTimestampMs) {
     static final int SIZE = 28;
 
     private static final int CHECKSUM_INDEX = SIZE - Integer.BYTES;
+
+    /** The boundary before the first batch, which no slot stores. */
+    public static IndexEntry createFirstEntry(Segment segment) {
+        return new IndexEntry(segment.baseOffset(), Segment.HEADER_SIZE, Long.MIN_VALUE);
+    }
 
     /** Returns null if the slot is damaged or was never written. */
     static @Nullable IndexEntry decodeEntry(ByteBuffer slots, int slot, long segmentId) {

@@ -1,6 +1,7 @@
 package io.runflat.storage.segment;
 
 import io.runflat.storage.memory.Chunk;
+import java.util.List;
 
 /** The outcome of a {@link SegmentQuery}. */
 public sealed interface ReadResult {
@@ -17,7 +18,17 @@ public sealed interface ReadResult {
 
     record MaxTimestamp(long timestampMs) implements ReadResult {}
 
-    record Corrupt(long startOffset, long endOffset) implements ReadResult {}
+    /** {@code isPlaceholder} means that the bytes are valid, but stand for lost records. */
+    record Corrupt(long startOffset, long endOffset, boolean isPlaceholder) implements ReadResult {}
+
+    /**
+     * The batches from {@code startOffset} to {@code end} are intact, except for {@code corruptRanges}.
+     *
+     * @param hasMissingSlots false if the query had no need to load the index
+     */
+    record Verified(
+            long startOffset, IndexEntry end, List<Corrupt> corruptRanges, int readBytes, boolean hasMissingSlots)
+            implements ReadResult {}
 
     /** The directory has failed or is closed. */
     record Unavailable() implements ReadResult {}

@@ -97,6 +97,7 @@ final class SegmentAppend {
         BatchLocation location = locations.get(nextLocationIndex++);
         int fileIndex = location.getFileIndex();
         if (!sharedFiles.canReference(fileIndex)
+                || RecordBatches.isPlaceholder(buffer, index)
                 || (sharedBytes > 0 && !context.config().sharing().isWithinSpan(firstSharedIndex, fileIndex))) {
             return null;
         }

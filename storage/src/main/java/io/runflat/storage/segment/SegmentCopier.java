@@ -44,7 +44,7 @@ public final class SegmentCopier {
         Segment segment = running ? null : files.getSharedFiles().findSegmentToCopy();
         if (segment != null) {
             running = true;
-            submitStep(segment, new IndexEntry(segment.baseOffset(), Segment.HEADER_SIZE, Long.MIN_VALUE));
+            submitStep(segment, IndexEntry.createFirstEntry(segment));
         }
     }
 

@@ -11,12 +11,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Names, syncs and deletes the files of all segments. They share one directory, so one directory sync per checkpoint
@@ -27,6 +30,9 @@ public final class SegmentFiles {
 
     private static final List<String> SUFFIXES =
             List.of(Segment.DATA_SUFFIX, Segment.INDEX_SUFFIX, Segment.COPY_SUFFIX, Segment.REPAIR_SUFFIX);
+
+    /** The files that belong to no segment, and the segments that have no data file. */
+    public record Listing(List<Path> orphanFiles, List<Segment> missingSegments) {}
 
     private final DirectoryContext context;
     private final AtomicLong nextSegmentId;
@@ -98,8 +104,8 @@ public final class SegmentFiles {
         context.fileSystem().syncDirectory(getDirectory(context));
     }
 
-    /** Registers the {@code segments} that need shared files, and returns the files that belong to no segment. */
-    public List<Path> recoverSegments(Collection<Segment> segments) throws IOException {
+    /** Registers the {@code segments} that need shared files, and compares them with the directory. */
+    public Listing recoverSegments(Collection<Segment> segments) throws IOException {
         context.fileSystem().deleteIfExists(getTemporaryCopyPath(context));
         Map<String, Segment> segmentsByName = new HashMap<>();
         for (Segment segment : segments) {
@@ -109,6 +115,7 @@ public final class SegmentFiles {
             }
         }
         List<Path> orphanFiles = new ArrayList<>();
+        Set<Segment> presentSegments = new HashSet<>();
         for (String name : context.fileSystem().listDirectory(getDirectory(context))) {
             if (SUFFIXES.stream().anyMatch(name::endsWith)) {
                 Segment segment = segmentsByName.get(name.substring(0, name.lastIndexOf('.')));
@@ -116,10 +123,16 @@ public final class SegmentFiles {
                     orphanFiles.add(getDirectory(context).resolve(name));
                 } else if (name.endsWith(Segment.COPY_SUFFIX)) {
                     sharedFiles.removeSegment(segment);
+                } else if (name.endsWith(Segment.DATA_SUFFIX)) {
+                    presentSegments.add(segment);
                 }
             }
         }
-        return orphanFiles;
+        return new Listing(
+                orphanFiles,
+                segments.stream()
+                        .filter(Predicate.not(presentSegments::contains))
+                        .toList());
     }
 
     /** Thread-safe. */

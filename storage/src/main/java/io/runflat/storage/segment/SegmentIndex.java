@@ -8,13 +8,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The offset and time index of one segment, loaded for one lookup. The file is never synced: each entry has a checksum,
- * and a missing entry only lengthens the scan that follows.
+ * and a missing entry only lengthens the scan that follows, until the scrub rebuilds it.
  */
 final class SegmentIndex {
+    /** Covers 8 GiB with the default interval. Higher slots are not rebuilt. */
+    static final int MAX_SLOT = 1 << 16;
+
     private final Segment segment;
     private final ByteBuffer slots;
     private final int slotCount;
@@ -46,7 +51,7 @@ final class SegmentIndex {
 
     /** Returns the last entry that satisfies {@code condition}, which holds for a prefix, or the segment's start. */
     IndexEntry findLastEntry(Predicate<IndexEntry> condition) {
-        IndexEntry result = new IndexEntry(segment.baseOffset(), Segment.HEADER_SIZE, Long.MIN_VALUE);
+        IndexEntry result = IndexEntry.createFirstEntry(segment);
         int low = 1;
         int high = slotCount - 1;
         while (low <= high) {
@@ -67,14 +72,27 @@ final class SegmentIndex {
         return result;
     }
 
-    /** Returns the first known boundary above {@code offset}, at the latest the segment's end. */
+    /**
+     * Returns the lowest known boundary above {@code offset}, at the latest the segment's end. A repair moves batches, so a
+     * slot that was rebuilt afterwards can be above the next one.
+     */
     IndexEntry findEntryAbove(long offset) {
+        IndexEntry result = new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());
         for (int slot = 1; slot < slotCount; slot++) {
-            IndexEntry entry = IndexEntry.decodeEntry(slots, slot, segment.id());
-            if (entry != null && entry.offset() > offset) {
-                return entry;
+            long unverifiedOffset = slots.getLong(slot * IndexEntry.SIZE);
+            if (unverifiedOffset > offset && unverifiedOffset < result.offset()) {
+                result = Objects.requireNonNullElse(IndexEntry.decodeEntry(slots, slot, segment.id()), result);
             }
         }
-        return new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());
+        return result;
+    }
+
+    boolean hasSlot(int slot) {
+        return slot < slotCount && IndexEntry.decodeEntry(slots, slot, segment.id()) != null;
+    }
+
+    boolean hasMissingSlots() {
+        long lastSlot = Math.min(segment.endPosition() / segment.indexIntervalBytes(), MAX_SLOT);
+        return !IntStream.rangeClosed(1, (int) lastSlot).allMatch(this::hasSlot);
     }
 }

@@ -1,7 +1,6 @@
 package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBufUtil;
-import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.BatchVisitor;
@@ -38,11 +37,15 @@ public final class SegmentReader {
             callback.accept(new ReadResult.Unavailable());
             return;
         }
-        int readBytes = query instanceof SegmentQuery.ReadBatches read
-                ? read.sizeBytes()
-                : Math.min(
+        int readBytes = switch (query) {
+            case SegmentQuery.ReadBatches read -> read.sizeBytes();
+            case SegmentQuery.Verify verify ->
+                Math.min(verify.sizeBytes(), context.config().segments().ioBytes());
+            default ->
+                Math.min(
                         2 * segment.indexIntervalBytes(),
                         context.config().segments().ioBytes());
+        };
         ReadBuffer buffer = findLeastBusyBuffer();
         long delayNanos = context.scheduler().reserveRead((int) Math.min(readBytes, segment.batchBytes()));
         buffer.getLoop().submitTask(delayNanos, () -> {
@@ -74,6 +77,9 @@ public final class SegmentReader {
                         visitor.visitCorruptRange(scanner.getNextOffset(), end.offset());
                     }
                     scanner.seekTo(end.offset(), end.position());
+                } else if (scanner.getNextOffset() > fromOffset && scanner.isAtPlaceholder()) {
+                    ReadResult.Corrupt range = describePlaceholder(scanner);
+                    visitor.visitCorruptRange(range.startOffset(), range.endOffset());
                 } else if (scanner.getNextOffset() > fromOffset
                         && !visitor.visitBatch(scanner.getWindow(), scanner.getBatchIndex())) {
                     return false;
@@ -96,6 +102,7 @@ public final class SegmentReader {
     private ReadResult runQuery(SegmentScanner scanner, Segment segment, SegmentQuery query) throws IOException {
         return switch (query) {
             case SegmentQuery.ReadBatches read -> readBatches(scanner, segment, read);
+            case SegmentQuery.Verify verify -> new SegmentVerifier(scanner, segment, verify).verifyBatches();
             case SegmentQuery.FindTimestamp find -> findTimestamp(scanner, find.timestampMs(), find.fromOffset());
             case SegmentQuery.FindMaxTimestamp find -> findMaxTimestamp(scanner, find.fromOffset());
         };
@@ -106,6 +113,9 @@ public final class SegmentReader {
         if (!seekToBatch(scanner, read) || !scanner.loadBatch()) {
             return describeCorruption(scanner);
         }
+        if (scanner.isAtPlaceholder()) {
+            return describePlaceholder(scanner);
+        }
         Chunk chunk = budget.allocateChunk(
                 chooseChunkBytes(scanner, segment, read),
                 RecordBatches.getBaseOffset(scanner.getWindow(), scanner.getBatchIndex()));
@@ -114,7 +124,10 @@ public final class SegmentReader {
             do {
                 chunk.appendBatch(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes());
                 endPosition = scanner.getNextPosition();
-            } while (scanner.nextBatch(false) && chunk.hasSpace(scanner.getBatchBytes()) && scanner.loadBatch());
+            } while (scanner.nextBatch(false)
+                    && !scanner.isAtPlaceholder()
+                    && chunk.hasSpace(scanner.getBatchBytes())
+                    && scanner.loadBatch());
         } catch (IOException e) {
             chunk.releaseBuffer();
             throw e;
@@ -155,6 +168,9 @@ public final class SegmentReader {
                 if (!scanner.loadBatch()) {
                     break;
                 }
+                if (scanner.isAtPlaceholder()) {
+                    return describePlaceholder(scanner);
+                }
                 return new ReadResult.FoundBatch(
                         ByteBufUtil.getBytes(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes()));
             }
@@ -174,8 +190,14 @@ public final class SegmentReader {
     }
 
     private static ReadResult describeCorruption(SegmentScanner scanner) throws IOException {
-        CodeProbes.recordHit("storage.segment_corruption");
         return new ReadResult.Corrupt(
-                scanner.getNextOffset(), scanner.findEndOfCorruption().offset());
+                scanner.getNextOffset(), scanner.findEndOfCorruption().offset(), false);
+    }
+
+    private static ReadResult.Corrupt describePlaceholder(SegmentScanner scanner) {
+        return new ReadResult.Corrupt(
+                RecordBatches.getBaseOffset(scanner.getWindow(), scanner.getBatchIndex()),
+                scanner.getNextOffset(),
+                true);
     }
 }

@@ -5,6 +5,7 @@ import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.file.FileHandle;
 import io.runflat.storage.EpochHistory;
@@ -25,42 +26,44 @@ final class SegmentRepair {
     private final ReadBuffer readBuffer;
     private final Segment segment;
     private final EpochHistory epochs;
+    private final SegmentPatch patch;
 
     SegmentRepair(
             DirectoryContext context,
             SegmentWriter writer,
             ReadBuffer readBuffer,
             Segment segment,
-            EpochHistory epochs) {
+            EpochHistory epochs,
+            SegmentPatch patch) {
         this.context = context;
         this.writer = writer;
         this.readBuffer = readBuffer;
         this.segment = segment;
         this.epochs = epochs;
+        this.patch = patch;
     }
 
-    /** Consumes {@code batches}, and returns whether it wrote anything. */
-    boolean repairRanges(ByteBuf batches, long firstBatchOffset) throws IOException {
+    /** Returns whether it wrote anything. */
+    boolean repairRanges() throws IOException {
+        ByteBuf batches = patch.batches().slice();
+        long firstOffset = getNextBaseOffset(batches);
         boolean written = false;
-        int readBytes = context.config().segments().ioBytes();
-        while (startsWithBatch(batches)) {
-            try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, readBuffer, readBytes)) {
-                if (!skipIntactBatches(scanner, batches)) {
-                    break;
-                }
+        int readBytes = Math.min(
+                segment.indexIntervalBytes(), context.config().segments().ioBytes());
+        try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, readBuffer, readBytes)) {
+            scanner.seekToLastEntry(entry -> entry.offset() <= firstOffset);
+            while (skipIntactBatches(scanner, batches)) {
                 IndexEntry end = scanner.findEndOfCorruption();
-                long offset = scanner.getNextOffset();
                 ByteBuf replacement = Unpooled.buffer();
-                long gap = getNextBaseOffset(batches) - offset;
-                if (gap > 0 && gap <= Integer.MAX_VALUE && offset + gap <= firstBatchOffset) {
-                    writeFiller(replacement, offset, (int) gap);
-                    offset += gap;
-                }
+                long offset = fillGap(replacement, scanner.getNextOffset(), getNextBaseOffset(batches));
                 int firstIndex = batches.readerIndex();
                 offset = skipBatches(batches, offset, end.offset());
+                if (batches.readerIndex() == firstIndex) {
+                    break;
+                }
                 writeBatches(batches.slice(firstIndex, batches.readerIndex() - firstIndex), replacement);
                 long endPosition = scanner.getNextPosition() + replacement.readableBytes();
-                if (!replacement.isReadable() || endPosition > end.position()) {
+                if (endPosition > end.position()) {
                     break;
                 }
                 rewriteRange(
@@ -69,6 +72,8 @@ final class SegmentRepair {
                 if (offset != end.offset()) {
                     break;
                 }
+                scanner.discardWindow();
+                scanner.seekTo(end.offset(), end.position());
             }
         }
         return written;
@@ -76,8 +81,6 @@ final class SegmentRepair {
 
     /** Returns whether the scanner stopped at corruption at or before the next of {@code batches}. */
     private static boolean skipIntactBatches(SegmentScanner scanner, ByteBuf batches) throws IOException {
-        long firstOffset = getNextBaseOffset(batches);
-        scanner.seekToLastEntry(entry -> entry.offset() <= firstOffset);
         while (startsWithBatch(batches)) {
             if (getNextBaseOffset(batches) < scanner.getNextOffset()) {
                 batches.skipBytes(RecordBatches.getSize(batches, batches.readerIndex()));
@@ -89,10 +92,25 @@ final class SegmentRepair {
         return false;
     }
 
-    /** Peers no longer have the data below the start of the log. A batch without records lets scans pass over it. */
-    private void writeFiller(ByteBuf output, long baseOffset, int offsetCount) {
-        CodeProbes.recordHit("storage.repair_filler");
-        RecordBatches.writeEmptyBatch(output, epochs.findEpochOfOffset(baseOffset), baseOffset, offsetCount);
+    /**
+     * Writes batches without records for the offsets that no peer has, so that scans can pass over them: a filler below the
+     * start of the log, and a placeholder for each epoch of a lost range. Returns the offset that it reached.
+     */
+    private long fillGap(ByteBuf output, long startOffset, long endOffset) {
+        long offset = startOffset;
+        long hiddenCount = Math.min(endOffset, patch.firstBatchOffset()) - offset;
+        if (hiddenCount > 0 && hiddenCount <= Integer.MAX_VALUE) {
+            CodeProbes.recordHit("storage.repair_filler");
+            RecordBatches.writeEmptyBatch(output, epochs.findEpochOfOffset(offset), offset, (int) hiddenCount);
+            offset += hiddenCount;
+        }
+        while (patch.lostOffset() <= offset && offset < endOffset) {
+            int epoch = epochs.findEpochOfOffset(offset);
+            LogPosition nextMarker = epochs.findNextMarker(epoch);
+            long limitOffset = nextMarker == null ? endOffset : Math.min(endOffset, nextMarker.offset());
+            offset = RecordBatches.writePlaceholder(output, epoch, offset, limitOffset, segment.maxTimestampMs());
+        }
+        return offset;
     }
 
     /** Consumes the batches that continue from {@code startOffset}, and returns their end offset. */
@@ -129,7 +147,7 @@ final class SegmentRepair {
                     ? segment.createDataHeader()
                     : readEnclosingBlock(file, position).limit((int) (position % BLOCK_SIZE));
             ByteBuffer suffix = readEnclosingBlock(file, endPosition).position((int) (endPosition % BLOCK_SIZE));
-            BlockWriter output = writer.createWriter(file, Blocks.alignDown(position));
+            BlockWriter output = writer.createRepairWriter(file, Blocks.alignDown(position));
             output.putBytes(prefix);
             output.putBytes(replacement.nioBuffer());
             output.padTo(endPosition, Segment.PADDING);

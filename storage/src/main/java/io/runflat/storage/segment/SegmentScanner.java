@@ -84,6 +84,16 @@ final class SegmentScanner implements Closeable {
         return reference != null ? reference.maxTimestampMs() : RecordBatches.getMaxTimestamp(window, batchIndex);
     }
 
+    /** A placeholder is never referenced. */
+    boolean isAtPlaceholder() {
+        return reference == null && RecordBatches.isPlaceholder(window, batchIndex);
+    }
+
+    /** Required after the file or the read buffer has changed. */
+    void discardWindow() {
+        window = Unpooled.EMPTY_BUFFER;
+    }
+
     /** Null if the current batch is in the segment itself. */
     @Nullable
     BatchReference getReference() {
@@ -212,9 +222,9 @@ final class SegmentScanner implements Closeable {
         return (int) (position - windowPosition);
     }
 
-    private SegmentIndex getIndex() throws IOException {
+    SegmentIndex getIndex() throws IOException {
         if (index == null) {
-            window = Unpooled.EMPTY_BUFFER;
+            discardWindow();
             index = SegmentIndex.loadIndex(
                     context.fileSystem(), SegmentFiles.getIndexPath(context, segment), segment, readBuffer);
         }

@@ -1,6 +1,8 @@
 package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.storage.EpochHistory;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Appends to and repairs segment files. An append is not synced, because the WAL covers it until the next checkpoint. Both
@@ -64,13 +67,42 @@ public final class SegmentWriter {
         }
     }
 
-    /** Rewrites the corrupt ranges that {@code batches} cover. Data below {@code firstBatchOffset} is never read. */
-    public void repairSegment(Segment segment, EpochHistory epochs, ByteBuf batches, long firstBatchOffset)
+    /** Rewrites the corrupt ranges that {@code patch} covers, and verifies them and the batch after them. */
+    public ReadResult.Verified repairSegment(Segment segment, EpochHistory epochs, SegmentPatch patch)
             throws IOException {
-        if (new SegmentRepair(context, this, readBuffer, segment, epochs)
-                .repairRanges(batches.slice(), firstBatchOffset)) {
+        ByteBuf batches = patch.batches();
+        if (new SegmentRepair(context, this, readBuffer, segment, epochs, patch).repairRanges()) {
             files.syncFile(SegmentFiles.getDataPath(context, segment));
             files.syncDirectory();
+        }
+        long endOffset = 0;
+        for (int index = 0;
+                RecordBatches.isValid(batches, index, batches.writerIndex());
+                index += RecordBatches.getSize(batches, index)) {
+            endOffset = RecordBatches.getEndOffset(batches, index);
+        }
+        long firstOffset = RecordBatches.getBaseOffset(batches, 0);
+        // Starting one offset earlier shows whether a placeholder now precedes the batches.
+        long fromOffset = patch.lostOffset() < firstOffset ? firstOffset - 1 : firstOffset;
+        return rebuildIndex(
+                segment, epochs, new SegmentQuery.Verify(fromOffset, null, endOffset + 1, Integer.MAX_VALUE));
+    }
+
+    /** Runs {@code query} and writes the missing slots that it passes. On this loop, no repair can move them meanwhile. */
+    public ReadResult.Verified rebuildIndex(Segment segment, EpochHistory epochs, SegmentQuery.Verify query)
+            throws IOException {
+        int readBytes = Math.min(query.sizeBytes(), staging.capacity());
+        try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, readBuffer, readBytes)) {
+            SegmentVerifier verifier = new SegmentVerifier(scanner, segment, query);
+            ReadResult.Verified result = verifier.verifyBatches();
+            for (Map.Entry<Integer, IndexEntry> slot :
+                    verifier.getEntriesBySlot().entrySet()) {
+                if (!scanner.getIndex().hasSlot(slot.getKey())) {
+                    CodeProbes.recordHit("storage.index_slot_rebuilt");
+                    writeIndexSlots(segment, slot.getKey(), slot.getValue().encodeEntry(segment.id()));
+                }
+            }
+            return result;
         }
     }
 
@@ -79,7 +111,7 @@ public final class SegmentWriter {
         Path path = SegmentFiles.getPath(context, segment, Segment.REPAIR_SUFFIX);
         try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
             long position = Blocks.alignUp(file.getSize());
-            BlockWriter writer = createWriter(file, position);
+            BlockWriter writer = createRepairWriter(file, position);
             writer.putBytes(batches.nioBuffer());
             writer.finishWriting(Segment.PADDING);
             file.sync();
@@ -95,5 +127,10 @@ public final class SegmentWriter {
 
     BlockWriter createWriter(FileHandle file, long position) {
         return new BlockWriter(file, position, staging, context.scheduler()::recordWrite);
+    }
+
+    /** The caller of a repair paces it, so its writes do not delay flushes. */
+    BlockWriter createRepairWriter(FileHandle file, long position) {
+        return new BlockWriter(file, position, staging, _ -> {});
     }
 }

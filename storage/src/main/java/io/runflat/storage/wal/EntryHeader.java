@@ -26,7 +26,9 @@ public record EntryHeader(Type type, long logId, long version, long committedOff
         TRUNCATE,
         START_OFFSET,
         RESET,
-        DELETE
+        DELETE,
+        /** Replaces the log's damaged ranges and scrub progress. */
+        INTEGRITY
     }
 
     /** Leaves {@code input} at the payload length. */

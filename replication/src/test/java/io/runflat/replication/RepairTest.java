@@ -1,0 +1,189 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.ReadStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each replica has one segment with most of its 1,500 records, which are no longer in memory. */
+class RepairTest {
+    private static final int RECORD_COUNT = 1_500;
+    private static final List<Long> VALUES =
+            LongStream.range(0, RECORD_COUNT).boxed().toList();
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker first = cluster.getBroker(1);
+    private final TestBroker second = cluster.getBroker(2);
+    private final TestBroker third = cluster.getBroker(3);
+
+    @BeforeEach
+    void commitRecords() {
+        cluster.commitValues(LongStream.range(0, RECORD_COUNT).toArray());
+    }
+
+    @Test
+    void scrubRepairsAFollowerThatNobodyReads() throws IOException {
+        corruptSegment(third, 10_000);
+        cluster.waitUntil(() -> findCorruptRange(third) != null);
+        cluster.waitUntil(() -> findCorruptRange(third) == null);
+        first.crash();
+        second.crash();
+
+        assertThat(third.readCommitted()).isEqualTo(VALUES);
+    }
+
+    /** The segment has over 100 index intervals. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsAMissingSegmentWithoutPauses(boolean isIndexMissing) throws IOException {
+        first.fileSystem.deleteIfExists(findFile(first, ".log"));
+        if (isIndexMissing) {
+            first.fileSystem.deleteIfExists(findFile(first, ".index"));
+        }
+        cluster.waitUntil(() -> readOffset(first, 0) == ReadStatus.FAILED);
+        cluster.scheduler.runUntil(() -> findCorruptRange(first) == null, 1_000);
+        second.crash();
+        third.crash();
+
+        assertThat(first.readCommitted()).isEqualTo(VALUES);
+    }
+
+    @Test
+    void asksAnIsrMemberFirst() throws IOException {
+        cluster.commitIsr(1, 3);
+        second.setShardStalled(true);
+        corruptSegment(first, 10_000);
+        cluster.waitUntil(() -> findCorruptRange(first) != null);
+
+        cluster.scheduler.runUntil(() -> findCorruptRange(first) == null, 200);
+    }
+
+    @Test
+    void asksTheNextPeerAtOnce() throws IOException {
+        second.crash();
+        corruptSegment(first, 10_000);
+        cluster.waitUntil(() -> findCorruptRange(first) != null);
+
+        cluster.scheduler.runUntil(() -> findCorruptRange(first) == null, 90);
+    }
+
+    @Test
+    void declaresNoLossWhileAReplicaIsDown() throws IOException {
+        third.crash();
+        cluster.commitIsr(1, 2);
+        corruptSegment(first, 10_000);
+        wipeReplica(second);
+        cluster.scheduler.runForMs(20_000);
+        long offset = findCorruptRange(first).startOffset();
+        assertThat(readOffset(first, offset)).isEqualTo(ReadStatus.FAILED);
+        assertThat(second.getLog().getEndOffset()).isEqualTo(offset);
+
+        third.start();
+        cluster.publish();
+        cluster.waitForCatchUp(2);
+
+        assertThat(second.readCommitted()).isEqualTo(VALUES);
+    }
+
+    @Test
+    void followersCatchUpPastALostRangeAndRefuseToServeIt() throws IOException {
+        OffsetRange lost = loseRange();
+        cluster.commitIsr(1, 2, 3);
+        cluster.commitValues(RECORD_COUNT);
+        first.crash();
+        cluster.elect(2, List.of(2, 3));
+        wipeReplica(cluster.getBroker(3));
+        cluster.waitForCatchUp(3);
+
+        for (TestBroker broker : List.of(second, third)) {
+            assertThat(broker.directory.getDamagedPartitions()).containsExactly(TestCluster.PARTITION_ID);
+            assertThat(broker.readRange(0, lost.startOffset())).isEqualTo(VALUES.subList(0, (int) lost.startOffset()));
+            assertThat(readOffset(broker, lost.startOffset())).isEqualTo(ReadStatus.LOST);
+            assertThat(readOffset(broker, lost.endOffset() - 1)).isEqualTo(ReadStatus.LOST);
+            assertThat(broker.readRange(lost.endOffset(), RECORD_COUNT))
+                    .isEqualTo(VALUES.subList((int) lost.endOffset(), RECORD_COUNT));
+        }
+    }
+
+    @Test
+    void deletingRecordsUpToTheEndOfALostRangeEndsTheDamage() throws IOException {
+        long endOffset = loseRange().endOffset();
+        cluster.commitIsr(1, 2, 3);
+        first.execute(() -> first.getPartition().advanceLogStartOffset(endOffset, 1_000, _ -> {}));
+        cluster.scheduler.runForMs(1_000);
+        wipeReplica(third);
+        cluster.waitForCatchUp(3);
+        cluster.scheduler.runForMs(5_000);
+
+        for (TestBroker broker : List.of(first, second, third)) {
+            assertThat(broker.directory.getDamagedPartitions()).isEmpty();
+            assertThat(broker.readCommitted()).isEqualTo(VALUES.subList((int) endOffset, RECORD_COUNT));
+        }
+    }
+
+    /** Without its index, the first broker can read nothing after the corruption. */
+    @Test
+    void losesOnlyTheOffsetsThatEveryReplicaLacks() throws IOException {
+        first.fileSystem.deleteIfExists(findFile(first, ".index"));
+        first.fileSystem.deleteIfExists(findFile(first, ".log"));
+        corruptSegment(second, 10_000);
+        wipeReplica(third);
+        cluster.waitForCatchUp(3);
+        OffsetRange lost = third.getLog().getDamage().findLostRange(0);
+
+        assertThat(lost).isEqualTo(findCorruptRange(second));
+        for (TestBroker broker : List.of(first, third)) {
+            assertThat(readOffset(broker, lost.startOffset())).isEqualTo(ReadStatus.LOST);
+            assertThat(broker.readRange(lost.endOffset(), RECORD_COUNT))
+                    .isEqualTo(VALUES.subList((int) lost.endOffset(), RECORD_COUNT));
+        }
+    }
+
+    private OffsetRange loseRange() throws IOException {
+        corruptSegment(first, 10_000);
+        second.crash();
+        wipeReplica(third);
+        wipeReplica(second);
+        cluster.waitForCatchUp(2);
+        cluster.waitForCatchUp(3);
+        OffsetRange lost = first.getLog().getDamage().findLostRange(0);
+        assertThat(lost.endOffset() - lost.startOffset()).isLessThan(20);
+        assertThat(readOffset(first, lost.startOffset())).isEqualTo(ReadStatus.LOST);
+        return lost;
+    }
+
+    private void wipeReplica(TestBroker broker) {
+        broker.crash();
+        broker.fileSystem.wipeDisk();
+        broker.start();
+        cluster.isr = cluster.isr.stream().filter(id -> id != broker.id).toList();
+        cluster.publish();
+    }
+
+    private ReadStatus readOffset(TestBroker broker, long offset) {
+        return broker.getPartition().read(offset, 1, true, (_, _, _) -> {});
+    }
+
+    private static OffsetRange findCorruptRange(TestBroker broker) {
+        return broker.getLog().getDamage().findCorruptRange(0);
+    }
+
+    private static void corruptSegment(TestBroker broker, long position) throws IOException {
+        broker.fileSystem.corruptByte(findFile(broker, ".log"), position);
+    }
+
+    private static Path findFile(TestBroker broker, String suffix) {
+        return broker.fileSystem.listFiles().stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,42 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.ByteBuf;
+
+/** The persistent part of one log's {@link io.runflat.storage.LogDamage damage} and scrub progress. */
+final class LogIntegrity {
+    final OffsetRanges corruptRanges = new OffsetRanges();
+    final OffsetRanges lostRanges = new OffsetRanges();
+    /** Where an unfinished scrub of the log continues, or 0. */
+    long scrubOffset;
+    /** Orders the logs of a shard by the end of their last scrub. */
+    long scrubSequence;
+
+    boolean isDamaged() {
+        return !corruptRanges.isEmpty() || !lostRanges.isEmpty();
+    }
+
+    /** A checkpoint omits this state. */
+    boolean isInitial() {
+        return !isDamaged() && scrubOffset == 0 && scrubSequence == 0;
+    }
+
+    /** Returns whether any of the offsets was damaged. */
+    boolean removeDamage(long startOffset, long endOffset) {
+        boolean wasCorrupt = corruptRanges.removeRange(startOffset, endOffset);
+        return lostRanges.removeRange(startOffset, endOffset) || wasCorrupt;
+    }
+
+    ByteBuf encodeIntegrity(ByteBuf output) {
+        output.writeLong(scrubOffset).writeLong(scrubSequence);
+        corruptRanges.encodeRanges(output);
+        lostRanges.encodeRanges(output);
+        return output;
+    }
+
+    void decodeIntegrity(ByteBuf input) {
+        scrubOffset = input.readLong();
+        scrubSequence = input.readLong();
+        corruptRanges.decodeRanges(input);
+        lostRanges.decodeRanges(input);
+    }
+}

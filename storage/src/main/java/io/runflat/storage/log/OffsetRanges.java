@@ -1,0 +1,102 @@
+package io.runflat.storage.log;
+
+import static io.runflat.common.Checks.checkFormat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.storage.OffsetRange;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A set of offsets, as disjoint ranges that do not touch. */
+final class OffsetRanges {
+    /** Bounds the memory and the WAL entry. A range that is dropped for this limit is found again by the next read. */
+    static final int MAX_RANGE_COUNT = 256;
+
+    private final NavigableMap<Long, OffsetRange> rangesByEndOffset = new TreeMap<>();
+
+    boolean isEmpty() {
+        return rangesByEndOffset.isEmpty();
+    }
+
+    /** Returns the first range that ends above {@code offset}. */
+    @Nullable
+    OffsetRange findRange(long offset) {
+        Map.Entry<Long, OffsetRange> entry = rangesByEndOffset.higherEntry(offset);
+        return entry == null ? null : entry.getValue();
+    }
+
+    boolean containsOffset(long offset) {
+        OffsetRange range = findRange(offset);
+        return range != null && range.containsOffset(offset);
+    }
+
+    /** Returns the end of the last range that ends at or below {@code offset}, or 0. */
+    long findLastEnd(long offset) {
+        return Objects.requireNonNullElse(rangesByEndOffset.floorKey(offset), 0L);
+    }
+
+    /** Returns whether the set changed. */
+    boolean addRange(long startOffset, long endOffset) {
+        OffsetRange lower = findRange(startOffset - 1);
+        OffsetRange upper = findRange(endOffset - 1);
+        long mergedStart = lower == null ? startOffset : Math.min(startOffset, lower.startOffset());
+        long mergedEnd = upper == null || upper.startOffset() > endOffset ? endOffset : upper.endOffset();
+        OffsetRange next = findRange(mergedEnd);
+        OffsetRange merged = new OffsetRange(
+                mergedStart, next != null && next.startOffset() == mergedEnd ? next.endOffset() : mergedEnd);
+        if (startOffset >= endOffset || merged.equals(lower)) {
+            return false;
+        }
+        removeRange(merged.startOffset(), merged.endOffset());
+        while (rangesByEndOffset.size() >= MAX_RANGE_COUNT) {
+            rangesByEndOffset.pollLastEntry();
+        }
+        putRange(merged.startOffset(), merged.endOffset());
+        return true;
+    }
+
+    /** Returns whether the set changed. */
+    boolean removeRange(long startOffset, long endOffset) {
+        boolean changed = false;
+        for (OffsetRange range = findRange(startOffset);
+                startOffset < endOffset && range != null && range.startOffset() < endOffset;
+                range = findRange(startOffset)) {
+            rangesByEndOffset.remove(range.endOffset());
+            putRange(range.startOffset(), startOffset);
+            putRange(endOffset, range.endOffset());
+            changed = true;
+        }
+        return changed;
+    }
+
+    void encodeRanges(ByteBuf output) {
+        output.writeInt(rangesByEndOffset.size());
+        rangesByEndOffset
+                .values()
+                .forEach(range -> output.writeLong(range.startOffset()).writeLong(range.endOffset()));
+    }
+
+    void decodeRanges(ByteBuf input) {
+        rangesByEndOffset.clear();
+        long previousEnd = -1;
+        for (int count = input.readInt(); count > 0; count--) {
+            OffsetRange range = new OffsetRange(input.readLong(), input.readLong());
+            checkFormat(
+                    previousEnd < range.startOffset() && range.startOffset() < range.endOffset(),
+                    "Damaged ranges are not ascending",
+                    previousEnd,
+                    range);
+            putRange(range.startOffset(), range.endOffset());
+            previousEnd = range.endOffset();
+        }
+    }
+
+    private void putRange(long startOffset, long endOffset) {
+        if (startOffset < endOffset) {
+            rangesByEndOffset.put(endOffset, new OffsetRange(startOffset, endOffset));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.runflat.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No test reads the log before the scrub has found its damage. */
+final class ScrubTest {
+    private static final int BATCH_SIZE = 333;
+    private static final int BATCH_COUNT = 600;
+    private static final long BYTES_PER_SECOND = 20_000;
+    private static final long PASS_MS = 1_000L * BATCH_SIZE * BATCH_COUNT / BYTES_PER_SECOND;
+    private static final long INTERVAL_MS = 600_000;
+
+    private final SimulatedStorage storage = new SimulatedStorage(3).startDirectory();
+    private List<TestBatch> batches;
+    private List<Path> segments;
+
+    @BeforeEach
+    void writeSegments() {
+        PartitionLog log = storage.createLog(0);
+        log.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 50_000, Long.MAX_VALUE));
+        batches = storage.appendCommittedBatches(log, BATCH_COUNT, BATCH_SIZE);
+        storage.closeDirectory();
+        segments = storage.listFiles(".log").stream()
+                .sorted(Comparator.comparingLong(
+                        file -> Long.parseLong(file.getFileName().toString().replaceAll(".*_(\\d+)_[^_]*$", "$1"))))
+                .toList();
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(BYTES_PER_SECOND, INTERVAL_MS));
+    }
+
+    @Test
+    void findsCorruptionAndRemembersItAcrossRestartsUntilItIsRepaired() throws IOException {
+        storage.fileSystem.corruptByte(segments.get(1), 100);
+        storage.startDirectory();
+        waitForPasses(1);
+        assertThat(storage.directory.getDamagedPartitions()).containsExactly(SimulatedStorage.getPartitionId(0));
+        OffsetRange range = getDamage().findCorruptRange(0);
+
+        storage.config = storage.config.withScrub(StorageConfig.Scrub.DISABLED);
+        storage.restartAfterPowerLoss();
+        assertThat(storage.directory.getDamagedPartitions()).hasSize(1);
+        storage.appendCommittedBatches(storage.createLog(1), 200, BATCH_SIZE); // Causes checkpoints.
+        storage.restartAfterPowerLoss();
+        assertThat(getDamage().findCorruptRange(0)).isEqualTo(range);
+
+        storage.repairRange(storage.findLog(0), batches.subList((int) range.startOffset(), (int) range.endOffset()));
+        assertThat(storage.directory.getDamagedPartitions()).isEmpty();
+        storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    @Test
+    void keepsItsRateAndInterval() throws IOException {
+        storage.startDirectory();
+        long startMs = storage.scheduler.getNowMs();
+        waitForPasses(1);
+        assertThat(storage.scheduler.getNowMs() - startMs).isBetween(PASS_MS * 8 / 10, PASS_MS * 3 / 2);
+
+        storage.fileSystem.corruptByte(segments.getFirst(), 100);
+        storage.scheduler.runForMs(INTERVAL_MS / 2);
+        assertThat(storage.directory.getDamagedPartitions()).isEmpty();
+        waitForPasses(2);
+        assertThat(storage.directory.getDamagedPartitions()).hasSize(1);
+    }
+
+    @Test
+    void yieldsToColdReadsButDoesNotStop() {
+        PartitionLog log = storage.startDirectory().findLog(0);
+        long startMs = storage.scheduler.getNowMs();
+        for (int index = 0; storage.getStore(0).getScrubPassCount() == 0; index++) {
+            storage.readOnce(log, index * 37L % 300, 1, Unpooled.buffer());
+            storage.scheduler.runForMs(200);
+            assertThat(storage.scheduler.getNowMs() - startMs).isLessThan(12 * PASS_MS);
+        }
+        assertThat(storage.scheduler.getNowMs() - startMs).isGreaterThan(6 * PASS_MS);
+    }
+
+    /** Each process lives for a third of a pass. */
+    @Test
+    void resumesAfterARestart() throws IOException {
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(BYTES_PER_SECOND / 10, INTERVAL_MS));
+        storage.fileSystem.corruptByte(segments.get(2), 30_000);
+        storage.startDirectory();
+        int restartCount = 0;
+        for (; restartCount < 5 && storage.directory.getDamagedPartitions().isEmpty(); restartCount++) {
+            storage.restartAfterPowerLoss();
+            storage.scheduler.runForMs(10 * PASS_MS / 3);
+        }
+        assertThat(storage.directory.getDamagedPartitions()).hasSize(1);
+        assertThat(restartCount).isGreaterThan(1);
+    }
+
+    @Test
+    void missingSegmentIsKnownBeforeTheDirectoryStarts() throws IOException {
+        storage.fileSystem.deleteIfExists(segments.get(1));
+        storage.openDirectory();
+
+        assertThat(storage.directory.getDamagedPartitions()).hasSize(1);
+    }
+
+    @Test
+    void rebuildsMissingAndDamagedIndexes() throws IOException {
+        List<Path> indexes = segments.stream()
+                .map(file -> Path.of(file.toString().replace(".log", ".index")))
+                .toList();
+        byte[] firstIndex = DirectoryImage.readFile(storage, indexes.get(0));
+        byte[] secondIndex = DirectoryImage.readFile(storage, indexes.get(1));
+        storage.fileSystem.deleteIfExists(indexes.get(0));
+        for (long position = 30; position < secondIndex.length; position += 45) {
+            storage.fileSystem.corruptByte(indexes.get(1), position);
+        }
+        storage.startDirectory();
+        waitForPasses(1);
+
+        assertThat(DirectoryImage.readFile(storage, indexes.get(0))).isEqualTo(firstIndex);
+        assertThat(DirectoryImage.readFile(storage, indexes.get(1))).isEqualTo(secondIndex);
+        assertThat(storage.directory.getDamagedPartitions()).isEmpty();
+    }
+
+    @Test
+    void restoredFileEndsTheDamageWithoutAPeer() throws IOException {
+        Path savedFile = SimulatedStorage.PATH.resolve("saved");
+        storage.config = storage.config.withScrub(StorageConfig.Scrub.DISABLED);
+        storage.fileSystem.renameFile(segments.getFirst(), savedFile);
+        PartitionLog log = storage.startDirectory().findLog(0);
+        assertThat(storage.readOnce(log, 0, 1, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+
+        storage.fileSystem.renameFile(savedFile, segments.getFirst());
+        storage.scheduler.runForMs(2_000);
+        storage.readOnce(log, 0, 1, Unpooled.buffer());
+        storage.scheduler.runForMs(200);
+
+        assertThat(storage.directory.getDamagedPartitions()).isEmpty();
+        storage.assertLogEndsWith(log, batches);
+    }
+
+    /** Index slots that a rebuild or a repair writes must agree with the batches that later repairs move. */
+    @Test
+    void randomDamageOfSegmentsAndIndexesIsRepaired() throws IOException {
+        RandomGenerator random = storage.scheduler.createRandom();
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(1 << 20, 100));
+        storage.startDirectory();
+        for (int round = 0; round < 40; round++) {
+            for (int count = 0; count < 6; count++) {
+                List<Path> files = storage.listFiles(count % 2 == 0 ? ".log" : ".index");
+                Path file = files.get(random.nextInt(files.size()));
+                long sizeBytes = storage.fileSystem.getFileSize(file);
+                if (count > 3 && random.nextBoolean()) {
+                    storage.fileSystem.deleteIfExists(file);
+                } else if (sizeBytes > 0) {
+                    storage.fileSystem.corruptByte(file, random.nextLong(sizeBytes));
+                }
+            }
+            waitForPasses(storage.getStore(0).getScrubPassCount() + 2);
+            for (int count = 0; count < BATCH_COUNT && getDamage().findCorruptRange(0) != null; count++) {
+                int startOffset = (int) getDamage().findCorruptRange(0).startOffset();
+                int endOffset = Math.min(BATCH_COUNT, startOffset + random.nextInt(1, 60));
+                storage.repairRange(storage.findLog(0), batches.subList(startOffset, endOffset));
+            }
+            storage.restartAfterPowerLoss();
+            storage.assertLogEndsWith(storage.findLog(0), batches);
+        }
+    }
+
+    private LogDamage getDamage() {
+        return storage.findLog(0).getDamage();
+    }
+
+    private void waitForPasses(long passCount) {
+        storage.scheduler.runUntil(() -> storage.getStore(0).getScrubPassCount() >= passCount, 2 * INTERVAL_MS);
+        storage.scheduler.runForMs(200);
+    }
+}
