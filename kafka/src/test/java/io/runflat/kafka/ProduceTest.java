@@ -353,6 +353,21 @@ class ProduceTest {
     }
 
     @Test
+    void servesMoreProducersThanTheReserveInArrivalOrder() {
+        int requestCount = 100 * TestBroker.PRODUCER_ID_BLOCK_SIZE;
+        for (int count = 0; count < requestCount; count++) {
+            client.sendRequest(new InitProducerIdRequestData().setTransactionalId(null), 5);
+        }
+
+        assertThat(IntStream.range(0, requestCount)
+                        .mapToObj(_ -> client.receiveResponse(InitProducerIdResponseData.class)
+                                .producerId()))
+                .allMatch(producerId -> producerId >= 0)
+                .doesNotHaveDuplicates()
+                .isSorted();
+    }
+
+    @Test
     void refusesTransactionalIdsWithAFatalError() {
         assertThat(initProducerId("payments").errorCode())
                 .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());

@@ -26,14 +26,18 @@ public final class ProducerIdApi implements ApiFamily {
     private static final int BLOCK_COUNT = 2;
     private static final long ALLOCATION_TIMEOUT_MS = 2000;
     private static final long RETRY_INTERVAL_MS = 50;
-    private static final int MAX_WAIT_RETRY_COUNT = 10;
+    private static final long WAIT_TIMEOUT_MS = 2000;
+
+    private record WaitingRequest(RequestContext context, long deadlineMs) {}
 
     private final int brokerId;
     private final Shards shards;
     private final ControllerChannel controller;
     private final EventLoop loop;
     private final ArrayDeque<AllocateProducerIdsRequest.Response> blocks = new ArrayDeque<>();
+    private final ArrayDeque<WaitingRequest> waitingRequests = new ArrayDeque<>();
     private int usedIdCount;
+    private boolean timeoutScheduled;
     private boolean allocating;
     private volatile boolean stopped;
 
@@ -75,23 +79,42 @@ public final class ProducerIdApi implements ApiFamily {
             // Clients report this error to the application. They retry the coordinator errors without a limit.
             sendError(context, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
         } else {
-            loop.execute(() -> assignId(context, MAX_WAIT_RETRY_COUNT));
+            loop.execute(() -> addRequest(context));
         }
     }
 
-    private void assignId(RequestContext context, int remainingRetryCount) {
+    private void addRequest(RequestContext context) {
+        waitingRequests.add(new WaitingRequest(context, loop.getClock().getMonotonicMs() + WAIT_TIMEOUT_MS));
+        serveWaitingRequests();
+    }
+
+    /** Serves in arrival order, so a burst of requests waits only for the commits of the blocks that it needs. */
+    private void serveWaitingRequests() {
+        long nowMs = loop.getClock().getMonotonicMs();
+        while (!waitingRequests.isEmpty()
+                && (!blocks.isEmpty() || waitingRequests.element().deadlineMs() <= nowMs)) {
+            assignId(waitingRequests.remove().context());
+        }
+        if (!waitingRequests.isEmpty() && !timeoutScheduled) {
+            timeoutScheduled = true;
+            loop.scheduleMs(waitingRequests.element().deadlineMs() - nowMs, () -> {
+                timeoutScheduled = false;
+                serveWaitingRequests();
+            });
+        }
+    }
+
+    private void assignId(RequestContext context) {
         AllocateProducerIdsRequest.Response block = blocks.peek();
-        if (block != null) {
-            context.sendResponse(new InitProducerIdResponseData().setProducerId(block.firstProducerId() + usedIdCount));
-            if (++usedIdCount == block.count()) {
-                blocks.remove();
-                usedIdCount = 0;
-                allocateBlock();
-            }
-        } else if (remainingRetryCount > 0) {
-            loop.scheduleMs(RETRY_INTERVAL_MS, () -> assignId(context, remainingRetryCount - 1));
-        } else {
+        if (block == null) {
             sendError(context, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            return;
+        }
+        context.sendResponse(new InitProducerIdResponseData().setProducerId(block.firstProducerId() + usedIdCount));
+        if (++usedIdCount == block.count()) {
+            blocks.remove();
+            usedIdCount = 0;
+            allocateBlock();
         }
     }
 
@@ -110,6 +133,7 @@ public final class ProducerIdApi implements ApiFamily {
                     if (block.error() == ControllerError.NONE) {
                         blocks.add(block);
                         finishAllocation();
+                        serveWaitingRequests();
                     } else {
                         loop.scheduleMs(RETRY_INTERVAL_MS, this::finishAllocation);
                     }
