@@ -67,7 +67,8 @@ final class PartitionControl {
                 minInsyncReplicas,
                 NO_BROKER,
                 /* recovering= */ false,
-                /* forcedElectionEpoch= */ -1);
+                /* forcedElectionEpoch= */ -1,
+                List.of());
         writeChange(partitionId, new PartitionChange(leaderless));
     }
 

@@ -140,7 +140,8 @@ class ReassignmentPlannerTest {
                         2,
                         -1,
                         false,
-                        -1)));
+                        -1,
+                        List.of())));
     }
 
     private void applyMoves(List<Move> moves) {

@@ -53,7 +53,8 @@ final class FakeLog {
                 2,
                 -1,
                 false,
-                forcedElectionEpoch);
+                forcedElectionEpoch,
+                List.of());
     }
 
     TopicInfo getTopic() {

@@ -198,7 +198,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         List<Integer> replicas = List.of(1, 2, 3);
         List<DirectoryId> directories = Collections.nCopies(3, DirectoryId.NONE);
         return new PartitionInfo(
-                replicas, directories, List.of(), replicas, leader, leaderEpoch, 0, 2, 2, -1, false, -1);
+                replicas, directories, List.of(), replicas, leader, leaderEpoch, 0, 2, 2, -1, false, -1, List.of());
     }
 
     private final class FakeShard implements Shard {

@@ -39,36 +39,6 @@ public record PartitionInfo(
         List<Integer> addingReplicas) {
     public static final int NO_BROKER = -1;
 
-    /** Creates a partition without {@code addingReplicas}. */
-    public PartitionInfo(
-            List<Integer> replicas,
-            List<DirectoryId> directories,
-            List<Integer> targetReplicas,
-            List<Integer> isr,
-            int leader,
-            int leaderEpoch,
-            int partitionEpoch,
-            int minInsyncReplicas,
-            int recoveryMinInsyncReplicas,
-            int handoverTarget,
-            boolean recovering,
-            int forcedElectionEpoch) {
-        this(
-                replicas,
-                directories,
-                targetReplicas,
-                isr,
-                leader,
-                leaderEpoch,
-                partitionEpoch,
-                minInsyncReplicas,
-                recoveryMinInsyncReplicas,
-                handoverTarget,
-                recovering,
-                forcedElectionEpoch,
-                List.of());
-    }
-
     /** Returns the replicas that the current reassignment drops. */
     public List<Integer> getRemovingReplicas() {
         return targetReplicas.isEmpty()

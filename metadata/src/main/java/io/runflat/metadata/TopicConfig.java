@@ -30,18 +30,6 @@ public record TopicConfig(
         DEFAULT
     }
 
-    /** Creates a configuration without broker defaults. */
-    public TopicConfig(
-            long retentionMs,
-            long retentionBytes,
-            long segmentBytes,
-            long segmentMs,
-            int maxMessageBytes,
-            boolean logAppendTime,
-            Map<String, String> overrides) {
-        this(retentionMs, retentionBytes, segmentBytes, segmentMs, maxMessageBytes, logAppendTime, overrides, Map.of());
-    }
-
     /** @throws IllegalArgumentException with a message for the user if a name or a value is invalid or not supported */
     public static TopicConfig create(Map<String, String> overrides, Map<String, String> brokerDefaults) {
         Map<String, String> topic = normalizeValues(overrides);

@@ -76,7 +76,8 @@ class MetadataStateTest {
                 1,
                 -1,
                 false,
-                -1);
+                -1,
+                List.of());
         state.applyRecord(new MetadataRecord.Partition(new PartitionId(topicId, index), partition));
     }
 }
