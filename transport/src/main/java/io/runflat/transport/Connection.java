@@ -15,6 +15,9 @@ public interface Connection {
     /** Returns false while the outbound queue is above its limit. {@link #send} still accepts messages. */
     boolean isWritable();
 
+    /** The version that both ends must use for their messages. Valid once the connection is established. */
+    int getProtocolVersion();
+
     /** Idempotent. The local listener gets no further callback. */
     void close();
 }

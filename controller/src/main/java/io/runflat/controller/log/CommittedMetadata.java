@@ -1,5 +1,6 @@
 package io.runflat.controller.log;
 
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.metadata.ClusterImage;
@@ -9,20 +10,30 @@ import java.util.List;
 
 /** Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded. */
 public final class CommittedMetadata {
+    /**
+     * The oldest format that a reader must know to apply what this release writes. Optional components that a reader may
+     * skip do not raise it; a new record type or enum constant does.
+     */
+    private static final int FORMAT_VERSION = 1;
+
+    private static final MessageCodec<Header> HEADER_CODEC = MessageCodec.create(Header.class);
     private static final MessageCodec<Entry> ENTRY_CODEC = MessageCodec.create(Entry.class);
     private static final MessageCodec<Snapshot> SNAPSHOT_CODEC = MessageCodec.create(Snapshot.class);
 
-    /** The changes from {@code version - 1} to {@code version}, computed by the leader of {@code term}. */
-    private record Entry(long term, long version, List<MetadataRecord> records) {}
+    /** The start of an entry and of a snapshot, in every release. */
+    private record Header(int formatVersion) {}
 
-    private record Snapshot(long version, List<MetadataRecord> records) {}
+    /** The changes from {@code version - 1} to {@code version}, computed by the leader of {@code term}. */
+    private record Entry(int formatVersion, long term, long version, List<MetadataRecord> records) {}
+
+    private record Snapshot(int formatVersion, long version, List<MetadataRecord> records) {}
 
     private MetadataState state = new MetadataState();
     private long version;
     private Position position = Position.NONE;
 
     public static byte[] encodeEntry(long term, long version, List<MetadataRecord> records) {
-        return ENTRY_CODEC.encode(new Entry(term, version, records));
+        return ENTRY_CODEC.encode(new Entry(FORMAT_VERSION, term, version, records));
     }
 
     /**
@@ -30,7 +41,7 @@ public final class CommittedMetadata {
      * two leaders may each have computed an entry with the same version.
      */
     public boolean applyEntry(Position entryPosition, byte[] bytes) {
-        Entry entry = ENTRY_CODEC.decode(bytes);
+        Entry entry = ENTRY_CODEC.decode(requireKnownFormat(bytes));
         if (entry.term() != entryPosition.term() || entry.version() != version + 1) {
             return false;
         }
@@ -41,14 +52,14 @@ public final class CommittedMetadata {
     }
 
     public void loadSnapshot(Position snapshotPosition, byte[] bytes) {
-        Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
+        Snapshot snapshot = SNAPSHOT_CODEC.decode(requireKnownFormat(bytes));
         state = MetadataState.create(snapshot.records());
         version = snapshot.version();
         position = snapshotPosition;
     }
 
     public byte[] createSnapshot() {
-        return SNAPSHOT_CODEC.encode(new Snapshot(version, state.createRecords()));
+        return SNAPSHOT_CODEC.encode(new Snapshot(FORMAT_VERSION, version, state.createRecords()));
     }
 
     public ClusterImage createImage() {
@@ -67,5 +78,14 @@ public final class CommittedMetadata {
 
     public Position getPosition() {
         return position;
+    }
+
+    private static byte[] requireKnownFormat(byte[] bytes) {
+        int formatVersion = HEADER_CODEC.decode(bytes).formatVersion();
+        if (formatVersion > FORMAT_VERSION) {
+            throw new MalformedDataException("The cluster's metadata has format version " + formatVersion
+                    + ", but this release reads up to " + FORMAT_VERSION + "; upgrade this node");
+        }
+        return bytes;
     }
 }

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** Whole-file operations that survive power loss. A checksummed file is: format version, CRC-32C, payload. */
+/** Whole-file operations that survive power loss. A checksummed file is: CRC-32C of the rest, format version, payload. */
 final class DurableFiles {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_SIZE = 2 * Integer.BYTES;
@@ -37,19 +37,24 @@ final class DurableFiles {
     static byte[] readVerifiedContent(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        if (bytes.length < HEADER_SIZE
-                || buffer.getInt() != FORMAT_VERSION
-                || buffer.getInt() != computeChecksum(buffer)) {
-            throw new MalformedDataException(file + " has an invalid format version or checksum");
+        if (bytes.length < HEADER_SIZE || buffer.getInt() != computeChecksum(buffer)) {
+            throw new MalformedDataException(file + " has an invalid checksum");
+        }
+        int version = buffer.getInt(Integer.BYTES);
+        if (version != FORMAT_VERSION) {
+            // Not corruption, which would make the controller replace its directory.
+            throw new IOException(file + " has format version " + version + ", but this release reads " + FORMAT_VERSION
+                    + "; start the release that wrote it");
         }
         return bytes;
     }
 
     void writeChecksummedFile(Path file, byte[] payload) throws IOException {
         ByteBuffer content = ByteBuffer.allocate(HEADER_SIZE + payload.length)
+                .putInt(0)
                 .putInt(FORMAT_VERSION)
-                .putInt(computeChecksum(ByteBuffer.wrap(payload)))
                 .put(payload);
+        content.putInt(0, computeChecksum(content.position(Integer.BYTES)));
         replaceFile(file, content.array());
     }
 

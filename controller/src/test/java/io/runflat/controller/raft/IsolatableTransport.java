@@ -5,6 +5,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.ProtocolVersions;
 import io.runflat.transport.Transport;
 import java.util.function.Function;
 
@@ -46,6 +47,11 @@ final class IsolatableTransport implements Transport {
                 } else {
                     connection.send(message);
                 }
+            }
+
+            @Override
+            public int getProtocolVersion() {
+                return ProtocolVersions.SUPPORTED.highest();
             }
 
             @Override

@@ -11,6 +11,7 @@ import io.runflat.testkit.SimulationScheduler;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
+import io.runflat.transport.ProtocolVersions;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -67,6 +68,11 @@ final class SimulatedConnection implements Connection {
                 }
             });
         }
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return ProtocolVersions.SUPPORTED.highest();
     }
 
     @Override

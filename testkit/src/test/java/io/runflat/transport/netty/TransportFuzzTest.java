@@ -13,6 +13,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.runflat.common.MalformedDataException;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
+import io.runflat.transport.ProtocolVersions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +26,8 @@ class TransportFuzzTest extends FuzzTest {
 
     @Override
     protected List<byte[]> createSeeds() {
-        ByteBuf encoded = new Handshake(Handshake.VERSION, "cluster", "service").encode(ByteBufAllocator.DEFAULT);
+        ByteBuf encoded =
+                new Handshake(ProtocolVersions.SUPPORTED, "cluster", "service").encode(ByteBufAllocator.DEFAULT);
         FuzzMessage handshake = new FuzzMessage(0, ByteBufUtil.getBytes(encoded));
         encoded.release();
         return List.of(

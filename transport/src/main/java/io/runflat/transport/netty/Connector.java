@@ -11,6 +11,7 @@ import io.runflat.common.ScheduledTask;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
+import io.runflat.transport.ProtocolVersions;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures arrive at a listener or at exceptionCaught.
 final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
     private final NettyEventLoop loop;
+    private final ProtocolVersions versions;
     private final NettyConnection connection;
     private final ConnectionListener listener;
     private final Consumer<String> problemReporter;
@@ -33,10 +35,12 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
     /** {@code problemReporter} receives the failures that indicate a configuration error. */
     Connector(
             NettyEventLoop loop,
+            ProtocolVersions versions,
             NettyConnection connection,
             ConnectionListener listener,
             Consumer<String> problemReporter) {
         this.loop = loop;
+        this.versions = versions;
         this.connection = connection;
         this.listener = listener;
         this.problemReporter = problemReporter;
@@ -86,14 +90,19 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
         if (connection.isClosed()) {
             return;
         }
-        if (answer.isReadable()) {
+        int version = answer.readUnsignedShort();
+        if (version == Handshake.REFUSED) {
             failAttempt(answer.toString(StandardCharsets.UTF_8), CloseCause.RESET);
+            return;
+        }
+        if (!versions.contains(version)) {
+            failAttempt("it chose internal protocol version " + version + ", expected " + versions, CloseCause.FAILED);
             return;
         }
         timeout.cancel();
         decoder.setMaxPayloadSize(Connection.MAX_MESSAGE_SIZE);
         context.pipeline().remove(this);
-        connection.attachChannel(context.channel());
+        connection.attachChannel(context.channel(), version);
         try {
             listener.onConnected();
         } catch (Throwable error) {

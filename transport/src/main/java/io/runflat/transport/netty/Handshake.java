@@ -3,20 +3,24 @@ package io.runflat.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.MalformedDataException;
+import io.runflat.transport.ProtocolVersions;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first bytes of an internal connection: magic (int32), body size (uint16), then a body of protocol version
- * (uint16), cluster ID and service name (each a uint16 size and UTF-8). The answer is a frame that is empty for
- * acceptance and otherwise holds the reason. The initiator sends nothing more until it has that answer, so no message
+ * The first bytes of an internal connection: magic (int32), body size (uint16), then a body of the lowest and highest
+ * protocol version (uint16 each), cluster ID and service name (each a uint16 size and UTF-8). The answer is a frame with
+ * the chosen version (uint16), or 0 and the reason for the refusal. A later release may append to the body and to an
+ * acceptance.
+ *
+ * <p>The initiator sends nothing more until it has that answer, so no message
  * is in flight while the accepted channel moves to its service's loop.
  */
-record Handshake(int version, String clusterId, String serviceName) {
+record Handshake(ProtocolVersions versions, String clusterId, String serviceName) {
     /** Negative, so it is not the size of a Kafka request. It is not the start of a TLS record either. */
     static final int MAGIC = 0xD2464C54;
 
-    static final int VERSION = 1;
+    static final int REFUSED = 0;
     static final int MAX_SIZE = 4096;
     static final long TIMEOUT_MS = 5_000;
     private static final int PREFIX_SIZE = Integer.BYTES + Short.BYTES;
@@ -35,23 +39,37 @@ record Handshake(int version, String clusterId, String serviceName) {
         }
         ByteBuf body = input.skipBytes(PREFIX_SIZE).readSlice(bodySize);
         try {
-            return new Handshake(body.readUnsignedShort(), readString(body), readString(body));
+            return new Handshake(
+                    new ProtocolVersions(body.readUnsignedShort(), body.readUnsignedShort()),
+                    readString(body),
+                    readString(body));
         } catch (IndexOutOfBoundsException e) {
             throw new MalformedDataException("Handshake of " + bodySize + " bytes is truncated", e);
         }
     }
 
     ByteBuf encode(ByteBufAllocator allocator) {
-        ByteBuf output = allocator.ioBuffer().writeInt(MAGIC).writeShort(0).writeShort(version);
+        ByteBuf output = allocator
+                .ioBuffer()
+                .writeInt(MAGIC)
+                .writeShort(0)
+                .writeShort(versions.lowest())
+                .writeShort(versions.highest());
         writeString(output, clusterId);
         writeString(output, serviceName);
         return output.setShort(Integer.BYTES, output.writerIndex() - PREFIX_SIZE);
     }
 
-    static ByteBuf encodeAnswer(ByteBufAllocator allocator, String rejectionReason) {
-        byte[] reason = rejectionReason.getBytes(StandardCharsets.UTF_8);
+    static ByteBuf encodeAcceptance(ByteBufAllocator allocator, int version) {
         return Frames.prependHeader(
-                Frames.allocateMessage(allocator, reason.length).writeBytes(reason));
+                Frames.allocateMessage(allocator, Short.BYTES).writeShort(version));
+    }
+
+    static ByteBuf encodeRefusal(ByteBufAllocator allocator, String rejectionReason) {
+        byte[] reason = rejectionReason.getBytes(StandardCharsets.UTF_8);
+        return Frames.prependHeader(Frames.allocateMessage(allocator, Short.BYTES + reason.length)
+                .writeShort(REFUSED)
+                .writeBytes(reason));
     }
 
     private static String readString(ByteBuf input) {

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.runflat.common.Checks;
 import io.runflat.common.MalformedDataException;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
@@ -39,6 +40,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     private @Nullable Channel channel;
 
     private Runnable closeAction = () -> {};
+    private int protocolVersion;
     private boolean closed;
 
     NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
@@ -60,7 +62,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     }
 
     /** Starts exchanging messages on {@code openChannel}, whose pipeline ends with a {@link FrameDecoder}. */
-    void attachChannel(Channel openChannel) {
+    void attachChannel(Channel openChannel, int negotiatedVersion) {
+        protocolVersion = negotiatedVersion;
         channel = openChannel;
         closeAction = openChannel::close;
         openChannel.config().setWriteBufferWaterMark(WATERMARKS);
@@ -102,6 +105,12 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
             queuedBytes += message.readableBytes();
             queuedFrames.add(Frames.prependHeader(message));
         }
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        Checks.checkState(channel != null, "The protocol version is unknown before the handshake");
+        return protocolVersion;
     }
 
     @Override

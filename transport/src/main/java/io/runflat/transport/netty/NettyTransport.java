@@ -10,6 +10,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.ProtocolVersions;
 import io.runflat.transport.Transport;
 import io.runflat.transport.tls.InternalSecurity;
 import io.runflat.transport.tls.TlsContext;
@@ -34,6 +35,7 @@ public final class NettyTransport implements Transport {
     private final String clusterId;
     private final ByteBufAllocator allocator;
     private final InternalSecurity security;
+    private final ProtocolVersions versions;
     private final Map<String, Service> services = new ConcurrentHashMap<>();
     private final Map<Endpoint, CompletableFuture<InetSocketAddress>> pendingLookups = new ConcurrentHashMap<>();
     private final Map<Endpoint, String> reportedProblems = new ConcurrentHashMap<>();
@@ -45,6 +47,11 @@ public final class NettyTransport implements Transport {
     }
 
     public NettyTransport(String clusterId, ByteBufAllocator allocator, InternalSecurity security) {
+        this(clusterId, allocator, security, ProtocolVersions.SUPPORTED);
+    }
+
+    NettyTransport(String clusterId, ByteBufAllocator allocator, InternalSecurity security, ProtocolVersions versions) {
+        this.versions = versions;
         this.security = security;
         this.clusterId = clusterId;
         this.allocator = allocator;
@@ -55,8 +62,8 @@ public final class NettyTransport implements Transport {
         NettyEventLoop nettyLoop = (NettyEventLoop) loop;
         NettyConnection connection = new NettyConnection(nettyLoop, allocator);
         Connector connector =
-                new Connector(nettyLoop, connection, listener, problem -> reportProblem(endpoint, problem));
-        Handshake handshake = new Handshake(Handshake.VERSION, clusterId, serviceName);
+                new Connector(nettyLoop, versions, connection, listener, problem -> reportProblem(endpoint, problem));
+        Handshake handshake = new Handshake(versions, clusterId, serviceName);
         resolveEndpoint(endpoint)
                 .thenAccept(address -> loop.execute(() ->
                         connector.connect(address, handshake, allocator, channel -> addTlsHandler(channel, endpoint))));
@@ -120,38 +127,41 @@ public final class NettyTransport implements Transport {
         String mismatch = rejection != null ? rejection : findMismatch(handshake);
         Service service = services.get(handshake.serviceName());
         if (mismatch != null) {
-            channel.writeAndFlush(Handshake.encodeAnswer(allocator, mismatch)).addListener(ChannelFutureListener.CLOSE);
+            channel.writeAndFlush(Handshake.encodeRefusal(allocator, mismatch))
+                    .addListener(ChannelFutureListener.CLOSE);
         } else if (service == null) {
             // Normal while this node starts, so the peer gets no reason to log.
             channel.close();
         } else {
             // No bytes may be read between the two loops, where the pipeline has no handler for them.
             channel.config().setAutoRead(false);
-            channel.deregister().addListener(_ -> moveChannel(channel, service));
+            int version = versions.findHighestCommon(handshake.versions()).orElseThrow();
+            channel.deregister().addListener(_ -> moveChannel(channel, service, version));
         }
     }
 
     private @Nullable String findMismatch(Handshake handshake) {
-        if (handshake.version() != Handshake.VERSION) {
-            return "it supports internal protocol version " + Handshake.VERSION + ", not " + handshake.version();
+        if (versions.findHighestCommon(handshake.versions()).isEmpty()) {
+            return "it supports internal protocol versions " + versions + ", and this node " + handshake.versions()
+                    + "; upgrade the older node one release at a time";
         }
         return handshake.clusterId().equals(clusterId) ? null : "it has a different cluster.id, \"" + clusterId + '"';
     }
 
-    private void moveChannel(Channel channel, Service service) {
+    private void moveChannel(Channel channel, Service service, int version) {
         service.loop().getNettyLoop().register(channel).addListener(result -> {
             if (result.isSuccess()) {
-                service.loop().execute(() -> startService(channel, service));
+                service.loop().execute(() -> startService(channel, service, version));
             }
         });
     }
 
-    private void startService(Channel channel, Service service) {
+    private void startService(Channel channel, Service service, int version) {
         if (channel.isActive()) {
             NettyConnection connection = new NettyConnection(service.loop(), allocator);
             channel.pipeline().addLast(new FrameDecoder(Connection.MAX_MESSAGE_SIZE));
-            channel.write(Handshake.encodeAnswer(allocator, ""), channel.voidPromise());
-            connection.attachChannel(channel);
+            channel.write(Handshake.encodeAcceptance(allocator, version), channel.voidPromise());
+            connection.attachChannel(channel, version);
             connection.setListener(service.acceptor().apply(connection));
             channel.config().setAutoRead(true);
         }

@@ -13,6 +13,8 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
+import io.runflat.transport.ProtocolVersions;
+import io.runflat.transport.tls.InternalSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(30)
 class NettyTransportTest {
@@ -149,6 +153,47 @@ class NettyTransportTest {
         assertThat(clientEvents.closeCause.get()).isEqualTo(CloseCause.RESET);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 2, 2", "2, 3, 3", "3, 4, 3", "1, 9, 3"})
+    void bothEndsUseTheHighestCommonVersion(int lowest, int highest, int expectedVersion) throws Exception {
+        CompletableFuture<Integer> serverVersion = startServerWithVersions(2, 3);
+        Connection connection =
+                connect(createTransport(lowest, highest), "record", opened -> send(opened, new byte[1]));
+        serverEvents.messages.take();
+        assertThat(serverVersion.get()).isEqualTo(expectedVersion);
+        assertThat(CompletableFuture.supplyAsync(connection::getProtocolVersion, clientLoop)
+                        .get())
+                .isEqualTo(expectedVersion);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "4, 5", "3, 2"})
+    void rejectsARangeWithoutACommonVersion(int lowest, int highest) throws Exception {
+        CompletableFuture<Integer> serverVersion = startServerWithVersions(2, 3);
+        connect(createTransport(lowest, highest), "record", opened -> send(opened, new byte[1]));
+        assertThat(clientEvents.closeCause.get()).isEqualTo(CloseCause.RESET);
+        assertThat(serverVersion).isNotDone();
+    }
+
+    private NettyTransport createTransport(int lowest, int highest) {
+        return new NettyTransport(
+                "cluster", allocator, InternalSecurity.PLAINTEXT, new ProtocolVersions(lowest, highest));
+    }
+
+    /** Returns the version of the first accepted connection. */
+    private CompletableFuture<Integer> startServerWithVersions(int lowest, int highest) throws IOException {
+        CompletableFuture<Integer> version = new CompletableFuture<>();
+        NettyTransport transport = createTransport(lowest, highest);
+        transport.registerService("record", serviceLoop, connection -> {
+            version.complete(connection.getProtocolVersion());
+            return serverEvents;
+        });
+        SocketListener listener = SocketListener.bind(
+                new Endpoint("127.0.0.1", 0), acceptorLoop, List.of(acceptorLoop), allocator, transport::acceptChannel);
+        endpoint = new Endpoint("127.0.0.1", listener.getPort());
+        return version;
+    }
+
     @Test
     void rejectsAnotherClusterId() throws Exception {
         connect(new NettyTransport("other", allocator), "record", connection -> send(connection, new byte[1]));
@@ -184,10 +229,12 @@ class NettyTransportTest {
     @Test
     void closesTheConnectionAfterAChecksumMismatch() throws Exception {
         try (Socket socket = openSocket()) {
-            ByteBuf handshake = new Handshake(Handshake.VERSION, "cluster", "record").encode(allocator);
+            ByteBuf handshake = new Handshake(ProtocolVersions.SUPPORTED, "cluster", "record").encode(allocator);
             socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));
             handshake.release();
-            assertThat(socket.getInputStream().readNBytes(Frames.HEADER_SIZE)).containsOnly(0);
+            assertThat(socket.getInputStream().readNBytes(Frames.HEADER_SIZE + Short.BYTES))
+                    .startsWith(0, 0, 0, 2)
+                    .endsWith(0, 1);
             socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 0, 0, 0, 0, 42});
             assertThat(serverEvents.closeCause.get()).isEqualTo(CloseCause.FAILED);
             assertThat(serverEvents.messages).isEmpty();

@@ -1,0 +1,23 @@
+package io.runflat.transport;
+
+import java.util.OptionalInt;
+
+/** An inclusive range of versions of the internal protocol. Versions start at 1. */
+public record ProtocolVersions(int lowest, int highest) {
+    /** A release that changes a message raises {@code highest}, and keeps the previous release's in the range. */
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(1, 1);
+
+    public boolean contains(int version) {
+        return lowest <= version && version <= highest;
+    }
+
+    public OptionalInt findHighestCommon(ProtocolVersions other) {
+        int version = Math.min(highest, other.highest);
+        return contains(version) && other.contains(version) ? OptionalInt.of(version) : OptionalInt.empty();
+    }
+
+    @Override
+    public String toString() {
+        return lowest + " to " + highest;
+    }
+}
