@@ -96,15 +96,19 @@ public final class Follower {
     private boolean appendBatches(ByteBuf batches, int startIndex, int endIndex) {
         int index = startIndex;
         while (index < endIndex) {
-            if (!RecordBatches.isValid(batches, index, endIndex)
-                    || RecordBatches.getBaseOffset(batches, index) != log.getEndOffset()
-                    || RecordBatches.getLeaderEpoch(batches, index) != log.getEndEpoch()) {
+            if (!RecordBatches.isValid(batches, index, endIndex)) {
                 throw new MalformedDataException(
                         "Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
             }
             int size = RecordBatches.getSize(batches, index);
             if (!intake.admitBatch(size)) {
                 return false;
+            }
+            // After the admission, because a closed log has ignored the marker.
+            if (RecordBatches.getBaseOffset(batches, index) != log.getEndOffset()
+                    || RecordBatches.getLeaderEpoch(batches, index) != log.getEndEpoch()) {
+                throw new MalformedDataException(
+                        "Leader of " + replica + " sent a batch that does not follow " + log.getEndPosition());
             }
             log.appendBatch(batches, index, size);
             index += size;
