@@ -3,6 +3,7 @@ package io.runflat.controller;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.metadata.MetadataState;
+import java.util.List;
 
 /**
  * Fits the leader, the handover and the ISR of a partition to the condition of its replicas. It only picks from the ISR
@@ -63,12 +64,21 @@ final class LeadershipPolicy {
         }
     }
 
-    /** Keeps a handover to a healthy replica. Otherwise there is one exactly if a replica is better than the leader. */
+    /** Keeps a handover to a healthy replica. Otherwise there is one if a replica is better than the leader or replaces it. */
     private void updateHandover(PartitionChange change) {
         if (getCondition(change, change.getHandoverTarget()) != ReplicaCondition.HEALTHY) {
             int best = findBestIsrMember(change);
             boolean isImprovement = getCondition(change, best).isBetterThan(getCondition(change, change.getLeader()));
-            change.setHandoverTarget(isImprovement ? best : NO_BROKER);
+            change.setHandoverTarget(isImprovement || canReplaceRemovedLeader(change, best) ? best : NO_BROKER);
         }
+    }
+
+    /** A leader that a reassignment drops hands over first, so that no append is in doubt when its replica closes. */
+    private boolean canReplaceRemovedLeader(PartitionChange change, int successor) {
+        List<Integer> targetReplicas = change.getTargetReplicas();
+        return targetReplicas.contains(successor)
+                && !targetReplicas.contains(change.getLeader())
+                && change.getIsr().containsAll(targetReplicas)
+                && getCondition(change, successor) == ReplicaCondition.HEALTHY;
     }
 }

@@ -87,6 +87,10 @@ final class PartitionChange {
         addingReplicas = List.copyOf(newAddingReplicas);
     }
 
+    List<Integer> getTargetReplicas() {
+        return targetReplicas;
+    }
+
     List<Integer> getIsr() {
         return isr;
     }

@@ -52,6 +52,25 @@ class ReassignmentTest {
     }
 
     @Test
+    void removedLeaderHandsOverOnceTheTargetsAreInSync() {
+        reassignTo(List.of(4, 2, 3));
+        assertThat(getPartition().handoverTarget()).isEqualTo(PartitionInfo.NO_BROKER);
+        cluster.changeIsr(partitionId, 1, 2, 3, 4);
+        assertThat(getPartition().handoverTarget()).isEqualTo(4);
+
+        assertThat(cluster.sendProposal(partitionId, Action.COMPLETE_HANDOVER, 1, 2, 3, 4))
+                .isEqualTo(NONE);
+        int leaderEpoch = getPartition().leaderEpoch();
+        assertThat(getPartition().leader()).isEqualTo(4);
+        assertThat(getPartition().handoverTarget()).isEqualTo(PartitionInfo.NO_BROKER);
+
+        assertThat(cluster.sendProposal(partitionId, Action.COMPLETE_REASSIGNMENT, 2, 3, 4))
+                .isEqualTo(NONE);
+        assertThat(getPartition().replicas()).containsExactly(4, 2, 3);
+        assertThat(getPartition().leaderEpoch()).isEqualTo(leaderEpoch);
+    }
+
+    @Test
     void cancelsAtOnceBeforeAdmission() {
         assertThat(reassignTo(null)).isEqualTo(ControllerError.NO_REASSIGNMENT_IN_PROGRESS);
         reassignTo(List.of(4, 2, 3));

@@ -98,7 +98,8 @@ final class IsrPolicy {
         PartitionInfo info = replica.getInfo();
         long highWatermark = replica.getLog().getCommittedOffset();
         boolean copyCountRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
-        if (!proposer.hasOpenProposal()) {
+        // During a handover, the next leader completes them.
+        if (!proposer.hasOpenProposal() && info.handoverTarget() == PartitionInfo.NO_BROKER) {
             if (replicaSet.canDropOldReplicas(highWatermark)
                     && !info.isReassignmentAwaitingRepair(replica.getId(), shard::findBroker)) {
                 proposer.propose(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
