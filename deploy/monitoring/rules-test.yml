@@ -186,6 +186,26 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",instance="b1",severity="warning"}', value: 1}]
 
+  - name: RunflatDamageUnrepaired
+    interval: 1m
+    input_series:
+      - {series: 'runflat_directory_damaged_replicas{job="healthy",instance="b1",directory="/data"}', values: '0x24 1x16'}
+      - {series: 'runflat_directory_damaged_replicas{job="faulty",instance="b1",directory="/data"}', values: '1x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatDamageUnrepaired", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="b1",directory="/data",severity="critical"}', value: 1}]
+
+  - name: RunflatRecordsLost
+    interval: 1m
+    input_series:
+      - {series: 'runflat_lost_ranges_total{job="healthy",instance="b1"}', values: '1x40'}
+      - {series: 'runflat_lost_ranges_total{job="faulty",instance="b1"}', values: '0x24 1x16'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatRecordsLost", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="b1",severity="critical"}', value: 1}]
+
   - name: RunflatMemoryBudgetHigh
     interval: 1m
     input_series:

@@ -137,6 +137,21 @@ groups:
           summary: "{{ $labels.instance }} has found damaged data."
           description: "It is repaired from other replicas. Check the broker's log, and replace the disk if this recurs."
 
+      - alert: RunflatDamageUnrepaired
+        expr: runflat_directory_damaged_replicas > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas in {{ $labels.directory }} on {{ $labels.instance }} have damage that is not repaired."
+          description: "Start the other replicas that `runflat cluster status` lists, and replace none of their disks."
+
+      - alert: RunflatRecordsLost
+        expr: increase(runflat_lost_ranges_total[15m]) > 0 or runflat_lost_ranges_total > 0 unless runflat_lost_ranges_total offset 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has found records that are damaged on every replica."
+          description: "Tell the owners of the topic. The broker's log has the offsets."
+
       - alert: RunflatMemoryBudgetHigh
         expr: runflat_directory_pinned_bytes / runflat_directory_pinned_limit_bytes > 0.8
         for: 2m

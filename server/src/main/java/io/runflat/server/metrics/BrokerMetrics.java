@@ -83,6 +83,10 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
             scrape.addFlag(Metric.DIRECTORY_STATE, state == health, path, state);
         }
         scrape.addValue(
+                Metric.DIRECTORY_DAMAGED_REPLICAS,
+                directory.map(open -> open.getDamagedPartitions().size()).orElse(0),
+                path);
+        scrape.addValue(
                 Metric.DIRECTORY_PINNED_BYTES,
                 directory.map(DataDirectory::getPinnedBytes).orElse(0L),
                 path);

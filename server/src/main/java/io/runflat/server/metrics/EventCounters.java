@@ -39,6 +39,9 @@ record EventCounters(Role role) implements MetricSource {
             new NamedEvent("storage.segment_missing", Metric.STORAGE_DAMAGE_TOTAL, "segment_missing"),
             new NamedEvent("storage.index_entry_damaged", Metric.STORAGE_DAMAGE_TOTAL, "index_entry_damaged"),
             new NamedEvent("storage.synced_data_lost", Metric.STORAGE_DAMAGE_TOTAL, "synced_data_lost"),
+            new NamedEvent("storage.segment_missing_at_start", Metric.STORAGE_DAMAGE_TOTAL, "segment_missing_at_start"),
+            new NamedEvent("storage.scrub_pass", Metric.SCRUB_PASSES_TOTAL),
+            new NamedEvent("replication.range_lost", Metric.LOST_RANGES_TOTAL),
             new NamedEvent("replication.range_repaired", Metric.REPAIRED_RANGES_TOTAL));
 
     @Override

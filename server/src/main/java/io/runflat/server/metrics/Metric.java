@@ -72,6 +72,9 @@ enum Metric {
     DIRECTORY_PINNED_LIMIT_BYTES(BROKER, GAUGE, "The pinned memory at which writes are refused.", "directory"),
     STORAGE_DAMAGE_TOTAL(BROKER, COUNTER, "Detections of damaged or lost data.", "kind"),
     REPAIRED_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that were restored from another replica."),
+    LOST_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that no replica could supply."),
+    SCRUB_PASSES_TOTAL(BROKER, COUNTER, "Completed passes of the checksum scrub over a shard's logs in one directory."),
+    DIRECTORY_DAMAGED_REPLICAS(BROKER, GAUGE, "Replicas with damage that is not repaired.", "directory"),
     CONTROLLER_CONNECTED(BROKER, GAUGE, "1 if the broker knows the active controller."),
     REPLICAS(
             BROKER,
