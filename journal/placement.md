@@ -29,3 +29,19 @@ from the cluster's mean, limited to 3 replicas so that a new, empty broker does 
 number of the topic's partitions that the leader already shares with that follower.
 
 Adding a broker shifts the ring near it, so its neighbours have more than 6 peers until old partitions are reassigned.
+
+## Equal partition indexes on one leader
+
+The first run on 60 brokers had 30 topics of 200 partitions with the same Zipf keys, so partition 0 of each topic had 8% of
+its traffic. Leaders were chosen in ring order, continuing from the previous topic, and 200 modulo 60 is 20: three brokers led
+all 30 busiest partitions. At 300,000 messages/s p50 was 79 ms and p99 4,751 ms, all of it on those partitions. Leader and
+replica *counts* were exact, so no test had noticed.
+
+| Option | Most partitions of one index on one leader, 30 topics |
+|---|---|
+| Continue around the ring | 10 |
+| Rotate each topic by a multiple of the golden ratio (computed, not built) | 3 |
+| Rotate so that partition 0 goes to the broker with the fewest | 1 at index 0; 7 to 9 at others in two of four test cases, since ties reorder the leaders |
+| The same start, then strictly around the ring | 1, except in a topic's last, partial round |
+
+The last is the product's. Only the order of a topic's partitions changes, so the counts stay balanced.

@@ -1,6 +1,7 @@
 package io.runflat.controller;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -25,6 +26,8 @@ final class ReplicaPlacer {
     /** Keeps small imbalances of many topics from adding up, without putting a whole topic on a new broker. */
     private static final int MAX_CORRECTION = 3;
 
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
     private static final class Node {
         private final BrokerInfo broker;
         private final int ringIndex;
@@ -38,6 +41,9 @@ final class ReplicaPlacer {
         private int leaderCount;
         private int replicaCount;
         private int topicLeaderCount;
+
+        /** The topics whose partition 0 this broker leads by preference. */
+        private int firstPartitionCount;
 
         /** The replicas of the current topic, plus a bounded correction for the broker's share of other topics. */
         private int topicLoad;
@@ -72,7 +78,7 @@ final class ReplicaPlacer {
             nodes.add(node);
             nodesById.put(broker.id(), node);
         }
-        state.forEachPartition((_, partition) -> countPartition(partition));
+        state.forEachPartition(this::countPartition);
     }
 
     static List<BrokerInfo> getUncordonedBrokers(MetadataState state) {
@@ -85,7 +91,7 @@ final class ReplicaPlacer {
         return broker.directories().stream().anyMatch(directory -> broker.isAdmissible(directory.id()));
     }
 
-    private void countPartition(PartitionInfo partition) {
+    private void countPartition(PartitionId partitionId, PartitionInfo partition) {
         partition.directories().forEach(directoryId -> directoryReplicaCounts.merge(directoryId, 1, Integer::sum));
         List<Node> replicas = getUncordonedReplicas(partition);
         for (int index = 0; index < replicas.size(); index++) {
@@ -93,6 +99,7 @@ final class ReplicaPlacer {
             Node node = replicas.get(index);
             node.replicaCount++;
             leader.leaderCount += index == 0 ? 1 : 0;
+            leader.firstPartitionCount += index == 0 && partitionId.index() == 0 ? 1 : 0;
             leader.followerCounts[node.ringIndex] += index > 0 ? 1 : 0;
             leader.successorCounts[node.ringIndex] += index == 1 ? 1 : 0;
         }
@@ -121,6 +128,9 @@ final class ReplicaPlacer {
         }
         // All leaders come first, so that the choice of followers can compensate for them.
         List<Node> leaders = selectLeaders(count);
+        if (existing.isEmpty() && count > 0) {
+            leaders = orderAroundRing(leaders);
+        }
         BitSet[] peers =
                 peersByReplicationFactor.computeIfAbsent(replicationFactor, factor -> ring.computePeers(width, factor));
         return leaders.stream()
@@ -141,6 +151,27 @@ final class ReplicaPlacer {
             queue.add(leader);
         }
         return leaders;
+    }
+
+    /**
+     * Topics with the same keys are busiest at the same partition indexes. So a new topic goes around the ring from its
+     * own starting point, and successive starting points are far apart, as multiples of the golden ratio are.
+     */
+    private List<Node> orderAroundRing(List<Node> leaders) {
+        Node first = Collections.min(
+                leaders,
+                Comparator.<Node>comparingInt(node -> node.firstPartitionCount)
+                        .thenComparingDouble(node -> node.ringIndex * GOLDEN_RATIO % 1));
+        first.firstPartitionCount++;
+        record Slot(int round, int distance, Node leader) {}
+        int[] rounds = new int[nodes.size()];
+        List<Slot> slots = new ArrayList<>();
+        for (Node leader : leaders) {
+            int distance = Math.floorMod(leader.ringIndex - first.ringIndex, nodes.size());
+            slots.add(new Slot(rounds[leader.ringIndex]++, distance, leader));
+        }
+        slots.sort(Comparator.comparingInt(Slot::round).thenComparingInt(Slot::distance));
+        return slots.stream().map(Slot::leader).toList();
     }
 
     private List<Integer> addFollowers(Node leader, int replicationFactor, BitSet[] peers) {

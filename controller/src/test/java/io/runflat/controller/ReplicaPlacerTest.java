@@ -75,6 +75,21 @@ class ReplicaPlacerTest {
         assertThat(successors.getMax() - successors.getMin()).isLessThanOrEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"60, 30, 200", "60, 30, 60", "60, 60, 120", "6, 6, 12"})
+    void spreadsEqualPartitionIndexesOfTopicsOverBrokers(int brokerCount, int topicCount, int partitionCount) {
+        ReplicaPlacer placer = new ReplicaPlacer(createState(brokerCount, 3), WIDTH);
+        List<List<List<Integer>>> topics = Stream.generate(() -> placer.placeReplicas(List.of(), partitionCount, 3))
+                .limit(topicCount)
+                .toList();
+        IntSummaryStatistics collisions = IntStream.range(0, partitionCount / brokerCount * brokerCount)
+                .map(index -> summarizeCounts(
+                                topics.stream().map(topic -> topic.get(index).getFirst()))
+                        .getMax())
+                .summaryStatistics();
+        assertThat(collisions.getMax()).isOne();
+    }
+
     @Test
     void spreadsReplicasOverHealthyDirectories() {
         ReplicaPlacer placer = new ReplicaPlacer(createState(1, 0), WIDTH);
