@@ -93,8 +93,14 @@ class DiskOperationsIT {
         commands.runCommand(3, "cluster", "status");
 
         cluster.stopNode(1);
-        cluster.clearFaults(1);
         LocalFiles.deleteTree(faultyDirectory);
+        cluster.writeFaults(1, Map.of("disk", "full", "disk.directory", faultyDirectory.toString()));
+        cluster.startNode(1);
+        assertThat(cluster.readLog(1)).contains("needs free space to open");
+        waitUntilBrokerOneServesOnly(unaffected);
+
+        cluster.stopNode(1);
+        cluster.clearFaults(1);
         cluster.startNode(1);
         commands.waitUntilHealthy();
         first.waitUntilFullyReplicated();

@@ -1,0 +1,38 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.runflat.storage.checkpoint.CheckpointReader;
+import io.runflat.storage.checkpoint.CheckpointWriter;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.memory.MemoryBudget;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.segment.SegmentFiles;
+import io.runflat.storage.segment.SegmentWriter;
+import java.io.IOException;
+import java.util.List;
+
+/** Replaces the checkpoint of a new directory with one whose logs consist of given segments, all in epoch 1. */
+public final class SyntheticCheckpoint {
+    private SyntheticCheckpoint() {}
+
+    public static void writeCheckpoint(DirectoryContext context, List<List<Segment>> segmentsByLog) throws IOException {
+        MemoryBudget budget = new MemoryBudget(context.config().memory(), ByteBufAllocator.DEFAULT, 1);
+        SegmentFiles files = new SegmentFiles(context, 0);
+        CheckpointReader reader =
+                new CheckpointReader(context, new LogReplayer(budget, files, new SegmentWriter(context, files), 0));
+        reader.restoreLogs();
+        try (CheckpointWriter writer = new CheckpointWriter(context, Blocks.allocateBuffer(1 << 20))) {
+            long logId = 0;
+            for (List<Segment> segments : segmentsByLog) {
+                LogState log = new LogState(segments.getFirst().partitionId(), ++logId, new ShardMemory(budget));
+                log.appendMarker(1);
+                segments.forEach(log.segments::putLast);
+                log.tail.resetTo(segments.getLast().endOffset());
+                writer.writeImage(log.createImage(0));
+            }
+            writer.commitCheckpoint(reader.getSummary());
+        }
+    }
+}
