@@ -40,8 +40,9 @@ defence against controllers restored from old disks, so the target now skips suc
 broker can stop all control decisions.
 
 Still unbounded: a real Snappy block is decompressed whole, so each decompression thread can hold 22 times
-`max.message.bytes` (at most 64 MiB). Produce and Fetch are exempt from the shared heap limit, because closing their
-connections would hurt ordinary clients with thousands of partitions.
+`max.message.bytes` (at most 64 MiB). Produce and Fetch were at first exempt from the shared heap limit, because closing their
+connections would hurt ordinary clients with thousands of partitions. They now wait instead
+([library-assumptions.md](library-assumptions.md)).
 
 ## Mutations
 

@@ -1,11 +1,14 @@
 package io.runflat.common;
 
+import org.jspecify.annotations.Nullable;
+
 /** Reschedules itself after each run, so a paused process does not run a burst of missed ticks. */
 final class PeriodicTask implements ScheduledTask {
     private final EventLoop loop;
     private final long intervalMs;
-    private final Runnable task;
-    private volatile boolean cancelled;
+
+    /** Null once cancelled, so that the pending timer does not retain the owner. */
+    private volatile @Nullable Runnable task;
 
     private PeriodicTask(EventLoop loop, long intervalMs, Runnable task) {
         this.loop = loop;
@@ -20,14 +23,15 @@ final class PeriodicTask implements ScheduledTask {
     }
 
     private void runOnce() {
-        if (!cancelled) {
-            task.run();
+        Runnable current = task;
+        if (current != null) {
+            current.run();
             loop.scheduleMs(intervalMs, this::runOnce);
         }
     }
 
     @Override
     public void cancel() {
-        cancelled = true;
+        task = null;
     }
 }

@@ -92,6 +92,21 @@ class HostileClientIT {
     }
 
     @Test
+    void retainsNoLargeRequestForAnIdleConnection() throws Exception {
+        byte[] request = HostileRequests.encodeWideProduce(1);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int count = 0; count < 20; count++) {
+                sendOnNewConnections(request, 1, sockets);
+                readResponse(sockets.getLast());
+            }
+            assertBrokerServes("idle connections");
+        } finally {
+            closeSockets(sockets);
+        }
+    }
+
+    @Test
     void servesWhileManyLargeFramesAreIncomplete() throws Exception {
         byte[] start = ByteBuffer.allocate(1_000).putInt(100_000_000).array();
         List<Socket> sockets = new ArrayList<>();

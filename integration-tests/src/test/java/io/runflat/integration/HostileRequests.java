@@ -17,6 +17,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -32,6 +33,7 @@ final class HostileRequests {
     static final String TOPIC = "events";
 
     private static final int MAX_ARRAY_LENGTH = 65_536;
+    private static final int WIDE_PARTITION_COUNT = 60_000;
     private static final int BOMB_MIB = 200;
     private static final byte[] MAX_VARINT = {-1, -1, -1, -1, 7};
 
@@ -83,7 +85,43 @@ final class HostileRequests {
         frames.put("groups", encodeRequest(new DescribeGroupsRequestData().setGroups(names), 5));
         frames.put("partition count", encodeCreateTopics(List.of("huge"), Integer.MAX_VALUE));
         frames.put("validation of topics", encodeCreateTopics(names, 1));
+        for (int topicCount : List.of(1, 4)) {
+            frames.put("Produce to missing partitions of " + topicCount + " topics", encodeWideProduce(topicCount));
+            frames.put("Fetch from missing partitions of " + topicCount + " topics", encodeWideFetch(topicCount));
+        }
+        ProduceRequestData longNames = new ProduceRequestData().setAcks((short) 1);
+        for (String name : names.subList(0, 1_800)) {
+            longNames.topicData().add(new ProduceRequestData.TopicProduceData().setName(name + "x".repeat(32_000)));
+        }
+        frames.put("Produce with long topic names", encodeRequest(longNames, 7));
         return frames;
+    }
+
+    /** With one topic, its estimated heap is just below the limit for one request. */
+    static byte[] encodeWideProduce(int topicCount) {
+        var partitions = IntStream.range(0, WIDE_PARTITION_COUNT)
+                .mapToObj(index -> new ProduceRequestData.PartitionProduceData().setIndex(index))
+                .toList();
+        ProduceRequestData request = new ProduceRequestData().setAcks((short) 1);
+        for (int index = 0; index < topicCount; index++) {
+            request.topicData()
+                    .add(new ProduceRequestData.TopicProduceData()
+                            .setName("n" + index)
+                            .setPartitionData(partitions));
+        }
+        return encodeRequest(request, 7);
+    }
+
+    private static byte[] encodeWideFetch(int topicCount) {
+        var partitions = IntStream.range(0, WIDE_PARTITION_COUNT)
+                .mapToObj(index -> new FetchRequestData.FetchPartition().setPartition(index))
+                .toList();
+        FetchRequestData request = new FetchRequestData();
+        for (int index = 0; index < topicCount; index++) {
+            request.topics()
+                    .add(new FetchRequestData.FetchTopic().setTopic("n" + index).setPartitions(partitions));
+        }
+        return encodeRequest(request, 4);
     }
 
     private static <T> List<T> repeatElement(T element) {

@@ -22,6 +22,7 @@ import io.runflat.kafka.metadata.MetadataApis;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.ConnectionLimits;
 import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.network.RequestHeap;
 import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.kafka.network.SaslApis;
 import io.runflat.kafka.offset.ListOffsetsApi;
@@ -74,7 +75,8 @@ public final class KafkaServer implements AutoCloseable {
                 additionalApis,
                 createExecutor("decompression-", shards.getShards().size()),
                 createExecutor("sasl-", Math.ceilDiv(shards.getShards().size(), 2)),
-                new MemoryBudget(Runtime.getRuntime().maxMemory() / FETCH_SESSION_HEAP_DIVISOR));
+                new MemoryBudget(Runtime.getRuntime().maxMemory() / FETCH_SESSION_HEAP_DIVISOR),
+                new RequestHeap(Runtime.getRuntime().maxMemory() / DECODED_REQUEST_HEAP_DIVISOR));
     }
 
     KafkaServer(
@@ -85,7 +87,8 @@ public final class KafkaServer implements AutoCloseable {
             List<ApiFamily> additionalApis,
             Executor decompressionExecutor,
             Executor saslExecutor,
-            MemoryBudget fetchSessionMemory) {
+            MemoryBudget fetchSessionMemory,
+            RequestHeap requestHeap) {
         Decompressors.loadCodecs();
         this.shards = shards;
         this.limits = new ConnectionLimits(
@@ -93,7 +96,7 @@ public final class KafkaServer implements AutoCloseable {
                 config.idleTimeoutMs(),
                 new MemoryBudget(config.requestMemoryBytes()),
                 new MemoryBudget(config.responseMemoryBytes()),
-                new MemoryBudget(Runtime.getRuntime().maxMemory() / DECODED_REQUEST_HEAP_DIVISOR));
+                requestHeap);
         this.security = new ClientSecurity(config.security(), shards::getImage, saslExecutor, new ByteQuotas());
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         List<ApiFamily> apis = List.of(

@@ -15,6 +15,7 @@ import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.kafka.network.RequestHeap;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
@@ -79,6 +80,10 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     }
 
     TestBroker(SecurityConfig security) {
+        this(security, 1 << 30);
+    }
+
+    TestBroker(SecurityConfig security, long requestHeapBytes) {
         IntStream.rangeClosed(1, 3).forEach(brokerId -> setFenced(brokerId, false));
         KafkaServerConfig config = new KafkaServerConfig(
                 BROKER_ID,
@@ -94,7 +99,15 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         // Without coordinators, a group request that is not refused fails.
         List<ApiFamily> groupApis = security.authorizationEnabled() ? List.of(new GroupApis(null, this)) : List.of();
         server = new KafkaServer(
-                config, this, this, List.of(), groupApis, decompressionLoop, process.createLoop("sasl"), sessionMemory);
+                config,
+                this,
+                this,
+                List.of(),
+                groupApis,
+                decompressionLoop,
+                process.createLoop("sasl"),
+                sessionMemory,
+                new RequestHeap(requestHeapBytes));
     }
 
     TestClient connectClient() {

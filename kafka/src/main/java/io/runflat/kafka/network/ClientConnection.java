@@ -47,7 +47,12 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final FrameDecoder.SizeRange requestSizes;
     private final FrameDecoder frames;
     private final ResponseQueue responses;
-    private @Nullable ByteBuf blockedFetchFrame;
+    /** A Fetch behind another Fetch, or a request that waits for heap. */
+    private @Nullable ByteBuf blockedFrame;
+
+    /** The estimated heap of {@code blockedFrame} if it waits for heap, otherwise 0. */
+    private long blockedHeapBytes;
+
     private @Nullable ScheduledTask timeoutCheck;
     private long lastActivityMs;
     private long partialFrameStartMs = NO_TIME;
@@ -123,6 +128,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         for (ByteBuf frame = pollFrame(); frame != null; frame = pollFrame()) {
             if (session.isAuthenticated() && RequestDecoder.getApiKey(frame) == ApiKeys.PRODUCE.id) {
                 dispatchFrame(frame);
+                if (blockedHeapBytes > 0) {
+                    break;
+                }
             } else {
                 releaseFrame(frame);
             }
@@ -184,13 +192,13 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     void dispatchRequests() {
-        while (channel.isOpen() && canDispatch()) {
+        while (channel.isOpen() && canDispatch() && !isWaitingForHeap()) {
             ByteBuf frame = pollFrame();
             if (frame == null) {
                 break;
             }
             if (responses.hasFetchInFlight() && RequestDecoder.getApiKey(frame) == ApiKeys.FETCH.id) {
-                blockedFetchFrame = frame;
+                blockedFrame = frame;
                 break;
             }
             dispatchFrame(frame);
@@ -199,11 +207,12 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             if (frames.getPartialFrameSize() > 0 && partialFrameStartMs == NO_TIME) {
                 partialFrameStartMs = getNowMs();
             }
-            channel.config().setAutoRead(canDispatch() && blockedFetchFrame == null && hasReadMemory());
+            channel.config().setAutoRead(canDispatch() && blockedFrame == null && hasReadMemory());
         }
     }
 
-    void closeChannel(String reason) {
+    /** Dispatches no further request. */
+    public void closeChannel(String reason) {
         if (!closed) {
             LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
             releaseResources();
@@ -244,8 +253,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private @Nullable ByteBuf pollFrame() {
-        ByteBuf frame = blockedFetchFrame;
-        blockedFetchFrame = null;
+        ByteBuf frame = blockedFrame;
+        blockedFrame = null;
+        blockedHeapBytes = 0;
         if (frame != null || closed) {
             return frame;
         }
@@ -270,16 +280,24 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             closeChannel("invalid request: " + e);
             return;
         }
-        HeapReservation heap = reserveHeap(decoded);
-        if (heap == null) {
-            releaseFrame(frame);
-            closeChannel(
-                    "the heap for large requests is exhausted, and a request has " + decoded.fieldCount() + " fields");
+        ApiKeys key = decoded.api().key();
+        RequestHeap.Reservation heap = limits.requestHeap().tryReserve(key, decoded.heapBytes(), !responses.isEmpty());
+        if (heap == null && limits.requestHeap().shouldWait(key, decoded.heapBytes())) {
+            // Only the frame is kept, since the decoded request is part of what the budget limits.
+            CodeProbes.recordHit("kafka.request_heap_exhausted");
+            blockedFrame = frame;
+            blockedHeapBytes = decoded.heapBytes();
+            scheduleMemoryRetry();
             return;
         }
-        InFlightRequest request =
-                new InFlightRequest(this, decoded.api().key(), decoded.header(), frame, decoded.recordRanges(), heap);
-        if (decoded.api().key() != ApiKeys.PRODUCE) {
+        if (heap == null) {
+            releaseFrame(frame);
+            closeChannel("the heap for large requests is exhausted, and a " + key.name + " request needs about "
+                    + decoded.heapBytes() + " bytes");
+            return;
+        }
+        InFlightRequest request = new InFlightRequest(this, key, decoded.header(), frame, decoded.recordRanges(), heap);
+        if (key != ApiKeys.PRODUCE) {
             releaseFrame(frame);
         }
         responses.addRequest(request);
@@ -292,12 +310,16 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Ordinary clients send Produce and Fetch requests with many fields all the time, so those are never refused. */
-    private @Nullable HeapReservation reserveHeap(RequestDecoder.DecodedRequest request) {
-        ApiKeys key = request.api().key();
-        return key == ApiKeys.PRODUCE || key == ApiKeys.FETCH
-                ? HeapReservation.NONE
-                : HeapReservation.tryReserve(limits.decodedRequestHeap(), request.fieldCount());
+    private boolean isWaitingForHeap() {
+        if (blockedFrame == null || blockedHeapBytes == 0) {
+            return false;
+        }
+        ApiKeys key = ApiKeys.forId(RequestDecoder.getApiKey(blockedFrame));
+        if (limits.requestHeap().canRetry(key, blockedHeapBytes, !responses.isEmpty())) {
+            return false;
+        }
+        scheduleMemoryRetry();
+        return true;
     }
 
     private boolean hasReadMemory() {
@@ -313,13 +335,19 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         if (!overcommitOwner && !memoryRetryScheduled) {
             CodeProbes.recordHit("kafka.request_memory_exhausted");
+            scheduleMemoryRetry();
+        }
+        return overcommitOwner;
+    }
+
+    private void scheduleMemoryRetry() {
+        if (!memoryRetryScheduled) {
             memoryRetryScheduled = true;
             shard.getLoop().scheduleMs(MEMORY_RETRY_MS, () -> {
                 memoryRetryScheduled = false;
                 dispatchRequests();
             });
         }
-        return overcommitOwner;
     }
 
     private void releaseOvercommit() {
@@ -348,9 +376,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (timeoutCheck != null) {
             timeoutCheck.cancel();
         }
-        if (blockedFetchFrame != null) {
-            releaseFrame(blockedFetchFrame);
-            blockedFetchFrame = null;
+        if (blockedFrame != null) {
+            releaseFrame(blockedFrame);
+            blockedFrame = null;
         }
         frames.releaseBuffers();
         releaseOvercommit();

@@ -6,4 +6,4 @@ public record ConnectionLimits(
         long idleTimeoutMs,
         MemoryBudget requestMemory,
         MemoryBudget responseMemory,
-        MemoryBudget decodedRequestHeap) {}
+        RequestHeap requestHeap) {}

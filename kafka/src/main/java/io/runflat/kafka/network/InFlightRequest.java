@@ -32,7 +32,7 @@ public final class InFlightRequest implements RequestContext {
     private final ByteBuf frame;
     private final int frameSize;
     private final IntArrayList recordRanges;
-    private final HeapReservation heap;
+    private final RequestHeap.Reservation heap;
     private volatile @Nullable Outcome outcome;
     private @Nullable Runnable writeListener;
     private @Nullable Runnable successorListener;
@@ -43,7 +43,7 @@ public final class InFlightRequest implements RequestContext {
             RequestHeaderData header,
             ByteBuf frame,
             IntArrayList recordRanges,
-            HeapReservation heap) {
+            RequestHeap.Reservation heap) {
         this.connection = connection;
         this.apiKey = apiKey;
         this.dispatchTimeNanos = connection.getShard().getLoop().getClock().getMonotonicNanos();

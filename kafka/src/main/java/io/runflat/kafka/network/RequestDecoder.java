@@ -25,7 +25,7 @@ final class RequestDecoder {
             RequestHeaderData header,
             ApiMessage body,
             IntArrayList recordRanges,
-            int fieldCount) {}
+            long heapBytes) {}
 
     private RequestDecoder() {}
 
@@ -62,7 +62,7 @@ final class RequestDecoder {
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
         ApiMessage body = api.key().messageType.newRequest();
         body.read(reader, version);
-        return new DecodedRequest(api, header, body, reader.getRecordRanges(), reader.getFieldCount());
+        return new DecodedRequest(api, header, body, reader.getRecordRanges(), reader.estimateHeapBytes());
     }
 
     private static DecodedRequest wrapRawToken(ByteBuf frame, ApiRegistry registry) {

@@ -16,13 +16,14 @@ final class RequestReader extends ByteBufferAccessor {
 
     private final IntArrayList recordRanges = new IntArrayList();
     private int fieldCount;
+    private long copiedBytes;
 
     RequestReader(ByteBuffer frame) {
         super(frame);
     }
 
-    int getFieldCount() {
-        return fieldCount;
+    long estimateHeapBytes() {
+        return (long) fieldCount * RequestHeap.BYTES_PER_FIELD + copiedBytes;
     }
 
     /** The index and the length of each non-null records field, in wire order. */
@@ -44,6 +45,17 @@ final class RequestReader extends ByteBufferAccessor {
     @Override
     public int remaining() {
         return Math.min(super.remaining(), MAX_ARRAY_LENGTH);
+    }
+
+    /** Strings and unknown tagged fields. Only a Produce frame can be large enough to reach the limit. */
+    @Override
+    public byte[] readArray(int length) {
+        copiedBytes += length;
+        if (copiedBytes > RequestDecoder.MAX_CONTROL_REQUEST_BYTES) {
+            throw new MalformedDataException(
+                    "request has more than " + RequestDecoder.MAX_CONTROL_REQUEST_BYTES + " bytes besides its records");
+        }
+        return super.readArray(length);
     }
 
     @Override

@@ -121,6 +121,8 @@ final class ProduceOperation {
         } else {
             request.closeConnection("Produce with acks=0 failed with " + error);
         }
+        // A fence can retain this operation for as long as the connection is idle.
+        response.responses().clear();
     }
 
     private synchronized void addEndpoint(BrokerAddress broker) {

@@ -45,6 +45,10 @@ final class RetryFence<K> {
         return refusals.isEmpty();
     }
 
+    int getSize() {
+        return refusals.size();
+    }
+
     void addRefusal(K partition, Identity batch, ProduceOperation operation) {
         if (!batch.idempotent()) {
             refusals.putIfAbsent(partition, new Refusal(batch, operation));
