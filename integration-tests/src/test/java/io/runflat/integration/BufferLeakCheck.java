@@ -35,7 +35,7 @@ public final class BufferLeakCheck implements AfterEachCallback, AfterAllCallbac
 
     private static final long REPORT_DELAY_MS = 1_500;
     private static final Pattern OUTPUT_FILE_NAME = Pattern.compile("server\\.log|command\\d+\\.(out|err)");
-    private static final Pattern LEAK_REPORT = Pattern.compile("LEAK: .*(\\n    .*)*+");
+    private static final Pattern LEAK_REPORT = Pattern.compile("LEAK: .*");
     private static final Set<Path> DIRECTORIES = ConcurrentHashMap.newKeySet();
 
     /** Adds a directory that contains output files, at any depth. */

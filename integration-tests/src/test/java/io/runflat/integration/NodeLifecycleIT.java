@@ -24,6 +24,20 @@ class NodeLifecycleIT {
     Path directory;
 
     @Test
+    void launcherSelectsUntranslatedErrorMessages() throws IOException {
+        Path jdk = Files.createDirectories(directory.resolve("jdk/bin")).getParent();
+        Files.writeString(jdk.resolve("release"), "JAVA_VERSION=\"25\"");
+        Files.writeString(jdk.resolve("bin/java"), "#!/bin/sh\nenv\n").toFile().setExecutable(true);
+
+        String environment = ExternalCommand.runCommand(
+                directory, "env", "JAVA_HOME=" + jdk, "RUNFLAT_SKIP_BUILD=1", "LC_ALL=de_DE.UTF-8", LAUNCHER, "server");
+
+        assertThat(environment.lines().filter(line -> line.startsWith("LC_")))
+                .contains("LC_MESSAGES=C", "LC_CTYPE=de_DE.UTF-8")
+                .noneMatch(line -> line.startsWith("LC_ALL="));
+    }
+
+    @Test
     void misspelledSettingExitsWithCode2() throws IOException {
         Path file = Files.writeString(directory.resolve("node.properties"), "process.role=broker");
         try (ExternalCommand server = new ExternalCommand(directory, LAUNCHER, "server", file)) {

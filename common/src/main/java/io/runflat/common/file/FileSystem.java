@@ -52,6 +52,13 @@ public interface FileSystem {
 
     void syncDirectory(Path directory) throws IOException;
 
+    /** Makes the entries durable that {@link #createDirectories} may have created for {@code directory}. */
+    default void syncAncestors(Path directory) throws IOException {
+        for (Path parent = directory.getParent(); parent != null; parent = parent.getParent()) {
+            syncDirectory(parent);
+        }
+    }
+
     long getUsableBytes(Path directory) throws IOException;
 
     long getTotalBytes(Path directory) throws IOException;

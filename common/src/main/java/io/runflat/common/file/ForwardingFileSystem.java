@@ -48,6 +48,11 @@ public abstract class ForwardingFileSystem implements FileSystem {
     }
 
     @Override
+    public void syncAncestors(Path directory) throws IOException {
+        delegate.syncAncestors(directory);
+    }
+
+    @Override
     public long getUsableBytes(Path directory) throws IOException {
         return delegate.getUsableBytes(directory);
     }

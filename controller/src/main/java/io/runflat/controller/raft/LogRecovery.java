@@ -5,6 +5,7 @@ import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.controller.log.MetadataLog.Position;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -82,6 +83,10 @@ final class LogRecovery {
         }
         try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenMode.BUFFERED)) {
             handle.truncate(result.validSize());
+            // A failed sync leaves its pages readable and clean, so that only a new write brings them to the disk.
+            ByteBuffer content = ByteBuffer.allocate(result.validSize());
+            handle.read(content, 0);
+            handle.write(content.flip(), 0);
             handle.sync();
         }
     }

@@ -133,6 +133,9 @@ final class MemberDirectory implements Closeable {
         fileSystem.deleteIfExists(logDirectory.resolve("raft-meta.conf"));
         fileSystem.syncDirectory(storageDirectory);
         fileSystem.syncDirectory(config.directory());
+        if (state == StorageState.UNINITIALIZED) {
+            fileSystem.syncAncestors(config.directory());
+        }
         return new MemberStatus(state, Math.max(term, lastPosition.term()), lastPosition, snapshotPosition);
     }
 

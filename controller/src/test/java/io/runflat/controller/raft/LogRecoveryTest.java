@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.common.MalformedDataException;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import io.runflat.common.file.ForwardingFileSystem;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.storage.file.LocalFileSystem;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +97,31 @@ class LogRecoveryTest {
         assertThatThrownBy(() -> recoverLog(-1)).hasMessageContaining("does not follow index -1");
         writeSegment("log_inprogress_11", 11, 12);
         assertThatThrownBy(() -> recoverLog(4)).hasMessageContaining("does not follow index 9");
+    }
+
+    @Test
+    void rewritesTheOpenSegmentBecauseItsLastSyncMayHaveFailed() throws IOException {
+        Path segment = writeSegment("log_inprogress_0", 0, 2);
+        byte[] frames = readFrames(segment);
+        ByteBuffer written = ByteBuffer.allocate(frames.length);
+        FileSystem recording = new ForwardingFileSystem(new LocalFileSystem()) {
+            @Override
+            public FileHandle openFile(Path file, OpenMode mode) throws IOException {
+                FileHandle handle = super.openFile(file, mode);
+                return (FileHandle) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {FileHandle.class}, (_, method, arguments) -> {
+                            if (method.getName().equals("write")) {
+                                written.put(((ByteBuffer) arguments[0]).duplicate());
+                            }
+                            return method.invoke(handle, arguments);
+                        });
+            }
+        };
+
+        LogRecovery.recoverLog(recording, directory, Position.NONE);
+
+        assertThat(written.array()).isEqualTo(frames);
+        assertThat(segment).hasBinaryContent(frames);
     }
 
     private Position recoverLog(long snapshotIndex) throws IOException {

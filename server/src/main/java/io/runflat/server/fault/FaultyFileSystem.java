@@ -56,6 +56,12 @@ record FaultyFileSystem(FileSystem delegate, FaultyDisk disk) implements FileSys
     }
 
     @Override
+    public void syncAncestors(Path directory) throws IOException {
+        disk.admitMetadataWrite();
+        delegate.syncAncestors(directory);
+    }
+
+    @Override
     public long getUsableBytes(Path directory) throws IOException {
         return disk.isFull() ? 0 : delegate.getUsableBytes(directory);
     }

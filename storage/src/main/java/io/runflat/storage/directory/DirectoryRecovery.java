@@ -30,7 +30,6 @@ import io.runflat.storage.wal.WalFilePool;
 import io.runflat.storage.wal.WalRecovery;
 import io.runflat.storage.wal.WalWriter;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -113,15 +112,8 @@ public final class DirectoryRecovery {
         fileSystem.syncDirectory(walDirectory);
         segmentFiles.syncDirectory();
         fileSystem.syncDirectory(context.path());
-        if (Identity.exists(context)) {
-            return;
-        }
-        try {
-            for (Path parent = context.path().getParent(); parent != null; parent = parent.getParent()) {
-                fileSystem.syncDirectory(parent);
-            }
-        } catch (AccessDeniedException e) {
-            LOGGER.debug("Not syncing {}, which this process cannot have created", e.getFile());
+        if (!Identity.exists(context)) {
+            fileSystem.syncAncestors(context.path());
         }
     }
 

@@ -6,8 +6,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 final class LocalFileHandle implements FileHandle {
+    /** Closing any descriptor of a file releases the process's POSIX lock on it, so these stay open. */
+    private static final Set<FileChannel> CHANNELS_OF_LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
     private final FileChannel channel;
     private final boolean direct;
 
@@ -66,12 +71,15 @@ final class LocalFileHandle implements FileHandle {
         try {
             return channel.tryLock() != null;
         } catch (OverlappingFileLockException e) {
+            CHANNELS_OF_LOCKED_FILES.add(channel);
             return false;
         }
     }
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        if (!CHANNELS_OF_LOCKED_FILES.contains(channel)) {
+            channel.close();
+        }
     }
 }

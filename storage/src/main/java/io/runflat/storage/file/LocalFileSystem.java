@@ -6,6 +6,7 @@ import io.runflat.common.file.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -14,12 +15,19 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The operating system's files. Where direct I/O is unavailable it uses the page cache, with the same durability. */
 public final class LocalFileSystem implements FileSystem {
     private static final OpenOption DIRECT = loadDirectOption();
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalFileSystem.class);
+    private static final String DEVICE_ATTRIBUTE = "unix:dev";
+
+    private final AtomicBoolean fallbackReported = new AtomicBoolean();
 
     /** The option is exported by {@code jdk.unsupported}, but naming it causes a warning that cannot be suppressed. */
     private static OpenOption loadDirectOption() {
@@ -43,11 +51,30 @@ public final class LocalFileSystem implements FileSystem {
             options.add(StandardOpenOption.DSYNC);
         }
         try {
-            FileChannel direct = mode.isDirect() ? tryOpenDirect(file, options) : null;
-            return new LocalFileHandle(direct != null ? direct : FileChannel.open(file, options), direct != null);
+            if (!mode.isDirect()) {
+                return new LocalFileHandle(FileChannel.open(file, options), false);
+            }
+            FileChannel direct = tryOpenDirect(file, options);
+            return new LocalFileHandle(direct != null ? direct : openFallback(file, options), direct != null);
         } catch (IOException e) {
             throw translateError(e);
         }
+    }
+
+    /**
+     * Callers close a file after a write and sync it later through another handle. Linux can forget a writeback error in
+     * between, so each write is synced, and reports its own error as a direct one does.
+     */
+    private FileChannel openFallback(Path file, Set<OpenOption> options) throws IOException {
+        options.add(StandardOpenOption.DSYNC);
+        FileChannel channel = FileChannel.open(file, options);
+        if (fallbackReported.compareAndSet(false, true)) {
+            LOGGER.warn(
+                    "Cannot open {} with O_DIRECT and an alignment of {} bytes. Using the page cache and syncing each write",
+                    file,
+                    BLOCK_SIZE);
+        }
+        return channel;
     }
 
     /** Returns null on any failure. An error that is unrelated to O_DIRECT recurs in the caller's buffered open. */
@@ -108,6 +135,22 @@ public final class LocalFileSystem implements FileSystem {
     public void syncDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
             channel.force(true);
+        }
+    }
+
+    /** Stops at the mount point. The file system above it may be one that refuses a sync, such as SquashFS. */
+    @Override
+    public void syncAncestors(Path directory) throws IOException {
+        Object device = Files.getAttribute(directory, DEVICE_ATTRIBUTE);
+        try {
+            for (Path parent = directory.toAbsolutePath().getParent();
+                    parent != null
+                            && Files.getAttribute(parent, DEVICE_ATTRIBUTE).equals(device);
+                    parent = parent.getParent()) {
+                syncDirectory(parent);
+            }
+        } catch (AccessDeniedException e) {
+            LOGGER.debug("Not syncing {}, which this process cannot have created", e.getFile());
         }
     }
 

@@ -40,6 +40,9 @@ public final class ReadOnlyFileSystem extends ForwardingFileSystem {
     @Override
     public void syncDirectory(Path directory) {}
 
+    @Override
+    public void syncAncestors(Path directory) {}
+
     private static IOException createRefusal(Path path) {
         return new IOException("Cannot change " + path + " through a read-only file system");
     }

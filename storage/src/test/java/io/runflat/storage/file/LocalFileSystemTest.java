@@ -2,6 +2,7 @@ package io.runflat.storage.file;
 
 import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.common.file.DiskFullException;
@@ -11,7 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 final class LocalFileSystemTest {
@@ -38,10 +43,60 @@ final class LocalFileSystemTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void syncsNoAncestorAboveTheMountPoint() throws IOException {
+        Path throughProc = Path.of("/proc/self/root" + directory);
+        assertThatThrownBy(() -> fileSystem.syncDirectory(Path.of("/proc"))).isInstanceOf(IOException.class);
+
+        assertThatNoException().isThrownBy(() -> fileSystem.syncAncestors(throughProc));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void syncsEachWriteWhereDirectIoIsRefused() throws IOException {
+        int dataSyncFlag = 0x1000;
+        Path device = Path.of("/dev/full");
+        try (FileHandle _ = fileSystem.openFile(device, OpenMode.DIRECT_WRITE)) {
+            assertThat(readDescriptorInfo(device)).singleElement().satisfies(info -> {
+                String flags = info.replaceAll("(?s).*flags:\\s*(\\d+).*", "$1");
+                assertThat(Integer.parseInt(flags, 8) & dataSyncFlag).isNotZero();
+            });
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void refusedSecondLockDoesNotReleaseTheFirst() throws IOException {
+        Path path = directory.toRealPath().resolve("lock");
+        try (FileHandle first = fileSystem.openFile(path, OpenMode.BUFFERED)) {
+            assertThat(first.tryLock()).isTrue();
+            try (FileHandle second = fileSystem.openFile(path, OpenMode.BUFFERED)) {
+                assertThat(second.tryLock()).isFalse();
+            }
+            assertThat(readDescriptorInfo(path)).anyMatch(info -> info.contains("POSIX"));
+        }
+    }
+
+    @Test
     void onlyLackOfSpaceCountsAsFull() {
         assertThat(LocalFileSystem.translateError(new IOException("No space left on device")))
                 .isInstanceOf(DiskFullException.class);
         assertThat(LocalFileSystem.translateError(new IOException("Input/output error")))
                 .isNotInstanceOf(DiskFullException.class);
+    }
+
+    /** Returns the flags and locks of this process's descriptors for {@code file}. */
+    private List<String> readDescriptorInfo(Path file) throws IOException {
+        List<String> descriptions = new ArrayList<>();
+        for (String descriptor : fileSystem.listDirectory(Path.of("/proc/self/fd"))) {
+            try {
+                if (Files.readSymbolicLink(Path.of("/proc/self/fd", descriptor)).equals(file)) {
+                    descriptions.add(Files.readString(Path.of("/proc/self/fdinfo", descriptor)));
+                }
+            } catch (NoSuchFileException _) {
+                // The descriptor was closed after the listing.
+            }
+        }
+        return descriptions;
     }
 }
