@@ -70,8 +70,10 @@ class LeaderFuzzTest extends FuzzTest {
             cluster.scheduler.runForMs(10);
         }
 
-        // A subscription in the name of broker 2 displaces that follower for the rest of the leader epoch.
+        // A subscription in the name of broker 2 displaces that follower for the rest of its leader epoch. One for the
+        // next epoch waits for it, so the leader must see the reset before the election.
         cluster.network.resetConnections(cluster.getBroker(3).endpoint, 1);
+        cluster.scheduler.runForMs(10);
         cluster.getBroker(3).fenced = true;
         cluster.elect(1, List.of(1, 2));
         cluster.commitValues(4);
