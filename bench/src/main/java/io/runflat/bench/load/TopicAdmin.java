@@ -46,6 +46,9 @@ final class TopicAdmin implements AutoCloseable {
     private final int partitionCount;
     private final AtomicInteger probeCount = new AtomicInteger();
 
+    /** With one replica, a later wipe would leave the probe topic offline, as if replicas did not recover. */
+    private volatile short probeReplicaCount = 1;
+
     TopicAdmin(Clients clients, History.Settings settings) {
         this.clients = clients;
         this.admin = clients.createAdmin();
@@ -60,6 +63,7 @@ final class TopicAdmin implements AutoCloseable {
                         () -> admin.describeCluster().nodes())
                 .size();
         short replicaCount = options.getReplicationFactor(brokerCount);
+        probeReplicaCount = (short) Math.min(2, replicaCount);
         Map<String, String> config = new HashMap<>(options.topicProperties);
         config.putIfAbsent("min.insync.replicas", Integer.toString(Math.min(2, replicaCount)));
         NewTopic newTopic = options.replicaAssignment.isEmpty()
@@ -129,7 +133,7 @@ final class TopicAdmin implements AutoCloseable {
     void createProbeTopic() {
         runQuery("Creating a probe topic", () -> {
             // A request that timed out may have been applied, so each attempt has its own name.
-            NewTopic probe = new NewTopic(topic + "-probe-" + probeCount.incrementAndGet(), 1, (short) 1);
+            NewTopic probe = new NewTopic(topic + "-probe-" + probeCount.incrementAndGet(), 1, probeReplicaCount);
             return admin.createTopics(List.of(probe)).all();
         });
     }
