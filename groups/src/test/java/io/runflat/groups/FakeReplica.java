@@ -126,13 +126,15 @@ final class FakeReplica implements Partition {
         if (readStatus == ReadStatus.OK) {
             readCount++;
             ByteBuf output = Unpooled.buffer().writeByte(0);
+            long endOffset = offset;
             for (ByteBuf batch : log.batches.subList((int) offset, (int) highWatermark)) {
                 if (output.writerIndex() > 1 && output.writerIndex() + batch.readableBytes() > maxBytes) {
                     break;
                 }
                 output.writeBytes(batch.slice());
+                endOffset++;
             }
-            sink.acceptBatches(output, 1, output.writerIndex() - 1);
+            sink.acceptBatches(output, 1, output.writerIndex() - 1, endOffset);
         }
         return readStatus;
     }

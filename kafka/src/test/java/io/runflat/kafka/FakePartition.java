@@ -174,7 +174,7 @@ final class FakePartition implements Partition, EpochHistory {
                 if (totalBytes + batch.readableBytes() > maxBytes && !(allowOversizedBatch && totalBytes == 0)) {
                     break;
                 }
-                sink.acceptBatches(batch, 0, batch.readableBytes());
+                sink.acceptBatches(batch, 0, batch.readableBytes(), batchEndOffset);
                 totalBytes += batch.readableBytes();
             }
         }

@@ -8,6 +8,7 @@ import static io.runflat.kafka.TestRequests.listOffsets;
 import static io.runflat.kafka.TestRequests.listPartitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.ReadStatus;
 import java.util.List;
@@ -111,6 +112,18 @@ class FetchTest {
         assertThat(sendFetch(request.setMaxBytes(100), 18))
                 .flatExtracting(TestRequests::listOffsets)
                 .containsExactly(0L);
+    }
+
+    @Test
+    void retainsALargeBatchOnlyUntilItsResponseIsSent() {
+        addBatches(0, 100_000, 10);
+        client.sendRequest(createFetch(topic, createPosition(0, 0)).setMinBytes(200_000), 18);
+        assertThat(client.hasResponseWithin(1)).isFalse();
+        assertThat(partition.batches).extracting(ByteBuf::refCnt).containsExactly(2, 1);
+
+        assertThat(client.hasResponseWithin(MAX_WAIT_MS)).isTrue();
+        assertThat(listOffsets(receiveResults().getFirst())).containsExactly(0L, 1L);
+        assertThat(partition.batches).extracting(ByteBuf::refCnt).containsExactly(1, 1);
     }
 
     @Test

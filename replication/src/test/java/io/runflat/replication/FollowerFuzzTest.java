@@ -135,7 +135,7 @@ class FollowerFuzzTest extends FuzzTest {
         PartitionLog log = follower.getLog();
         log.getProducerHistory().classifyBatch(PRODUCER_ID, (short) 0, 1, 1);
         log.createSnapshot();
-        log.read(log.getStartOffset(), log.getEndOffset(), 1 << 20, true, (_, _, _) -> {});
+        log.read(log.getStartOffset(), log.getEndOffset(), 1 << 20, true, (_, _, _, _) -> {});
         fixture.cluster.scheduler.runForMs(20);
         follower.crash();
         follower.start();

@@ -224,7 +224,13 @@ class LogReconciliationTest {
         cluster.commitValues(0);
         cluster.waitForCatchUp(3);
         ByteBuf batch = Unpooled.buffer();
-        follower.getLog().read(0, 1, TestBroker.BATCH_SIZE, true, batch::writeBytes);
+        follower.getLog()
+                .read(
+                        0,
+                        1,
+                        TestBroker.BATCH_SIZE,
+                        true,
+                        (source, index, length, _) -> batch.writeBytes(source, index, length));
         cluster.elect(PartitionInfo.NO_BROKER, List.of(1, 2));
         for (long size = 0; size < StorageConfig.createTiny().memory().budgetBytes(); size += TestBroker.BATCH_SIZE) {
             RecordBatches.setPosition(batch, 0, 0, follower.getLog().getEndOffset());

@@ -169,7 +169,7 @@ class RepairTest {
     }
 
     private ReadStatus readOffset(TestBroker broker, long offset) {
-        return broker.getPartition().read(offset, 1, true, (_, _, _) -> {});
+        return broker.getPartition().read(offset, 1, true, (_, _, _, _) -> {});
     }
 
     private static OffsetRange findCorruptRange(TestBroker broker) {

@@ -173,7 +173,7 @@ final class TestBroker {
                         "Read of broker " + id + " stopped at offset " + (startOffset + values.size()));
             }
             ReadStatus status = getPartition()
-                    .read(startOffset + values.size(), 1 << 20, true, (source, index, length) -> {
+                    .read(startOffset + values.size(), 1 << 20, true, (source, index, length, _) -> {
                         for (int batch = index; batch < index + length; batch += BATCH_SIZE) {
                             values.add(source.getLong(batch + RecordBatches.HEADER_SIZE));
                         }

@@ -85,7 +85,7 @@ final class DirectoryHealthTest {
         storage.appendCommittedBatches(log, 400, 500);
         storage.readLoop.setStalled(true);
 
-        assertThat(log.read(0, 1, 100, true, (_, _, _) -> {})).isEqualTo(ReadStatus.PENDING);
+        assertThat(log.read(0, 1, 100, true, (_, _, _, _) -> {})).isEqualTo(ReadStatus.PENDING);
         waitForHealth(DEGRADED, 2_700);
     }
 

@@ -66,7 +66,12 @@ final class LocalDiskTest {
             PartitionLog log = callOnShard(() -> reopened.getLogStore(0).findLog(id));
             for (TestBatch batch : expected.get(index)) {
                 ByteBuf output = Unpooled.buffer();
-                waitUntil(() -> log.read(batch.baseOffset(), log.getEndOffset(), 1, true, output::writeBytes)
+                waitUntil(() -> log.read(
+                                batch.baseOffset(),
+                                log.getEndOffset(),
+                                1,
+                                true,
+                                (source, start, length, _) -> output.writeBytes(source, start, length))
                         != ReadStatus.PENDING);
                 assertThat(output).isEqualTo(batch.encodeBatch());
             }

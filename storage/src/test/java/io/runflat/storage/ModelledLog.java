@@ -224,7 +224,12 @@ final class ModelledLog {
         int maxBytes = random.nextInt(6_000);
         ByteBuf output = Unpooled.buffer();
         long offset = visible.get(firstIndex).getEndOffset() - 1;
-        ReadStatus status = log.read(offset, log.getEndOffset(), maxBytes, true, output::writeBytes);
+        ReadStatus status = log.read(
+                offset,
+                log.getEndOffset(),
+                maxBytes,
+                true,
+                (source, index, length, _) -> output.writeBytes(source, index, length));
         assertThat(status).isEqualTo(output.isReadable() ? ReadStatus.OK : ReadStatus.PENDING);
         assertThat(output.readableBytes())
                 .isLessThanOrEqualTo(Math.max(maxBytes, visible.get(firstIndex).sizeBytes()));

@@ -128,7 +128,12 @@ final class SimulatedStorage {
     /** Retries while the read is pending. */
     ReadStatus readOnce(PartitionLog log, long offset, int maxBytes, ByteBuf output) {
         for (long elapsedMs = 0; elapsedMs < TIMEOUT_MS; elapsedMs++) {
-            ReadStatus status = log.read(offset, log.getEndOffset(), maxBytes, true, output::writeBytes);
+            ReadStatus status = log.read(
+                    offset,
+                    log.getEndOffset(),
+                    maxBytes,
+                    true,
+                    (source, index, length, _) -> output.writeBytes(source, index, length));
             if (status != ReadStatus.PENDING) {
                 return status;
             }

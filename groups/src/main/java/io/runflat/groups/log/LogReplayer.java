@@ -113,7 +113,11 @@ public final class LogReplayer {
 
     private ReadStatus readEntries() {
         try {
-            return partition.read(nextOffset, MAX_BYTES_PER_READ, true, this::applyBatches);
+            return partition.read(
+                    nextOffset,
+                    MAX_BYTES_PER_READ,
+                    true,
+                    (source, index, length, _) -> applyBatches(source, index, length));
         } catch (MalformedDataException exception) {
             if (reportedFailureOffset != nextOffset) {
                 reportedFailureOffset = nextOffset;

@@ -128,7 +128,7 @@ final class FetchOperation {
                 session.rotateShards();
             }
             response.sendResponse(session);
-            buffer.releaseChunks();
+            buffer.releaseBuffers();
             return;
         }
         // Once parked, another thread may own the operation, so only volatile and final fields are read.

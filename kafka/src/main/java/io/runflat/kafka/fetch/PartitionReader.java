@@ -13,7 +13,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks fetch positions against their replicas and copies the batches into one response's buffer. */
+/** Checks fetch positions against their replicas and adds the batches to one response's buffer. */
 final class PartitionReader implements BatchSink {
     enum Result {
         /** Nothing more is available until the replica's listener runs. */
@@ -74,16 +74,8 @@ final class PartitionReader implements BatchSink {
     }
 
     @Override
-    public void acceptBatches(ByteBuf source, int index, int length) {
-        if (length == 0) {
-            return;
-        }
-        int lastBatchIndex = index;
-        for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
-            lastBatchIndex = next;
-        }
-        long endOffset = RecordBatches.getEndOffset(source, lastBatchIndex);
-        buffer.copyBatches(source, index, length, Objects.requireNonNull(target).extendRecords(endOffset));
+    public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
+        buffer.addBatches(source, index, length, Objects.requireNonNull(target).extendRecords(endOffset));
     }
 
     private Result readBatches(SessionPartition partition, Partition replica, int responseLimitBytes) {

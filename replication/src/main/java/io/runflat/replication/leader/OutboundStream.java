@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
-import io.runflat.common.RecordBatches;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -192,13 +191,9 @@ final class OutboundStream implements BatchSink {
     }
 
     @Override
-    public void acceptBatches(ByteBuf source, int index, int length) {
+    public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
         Objects.requireNonNull(currentMessage).writeBytes(source, index, length);
-        int lastIndex = index;
-        for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
-            lastIndex = next;
-        }
-        sentOffset = RecordBatches.getEndOffset(source, lastIndex);
+        sentOffset = endOffset;
     }
 
     private void continueStream(ReadStatus status) {

@@ -5,7 +5,6 @@ import io.runflat.common.BatchSink;
 import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
-import io.runflat.common.RecordBatches;
 import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.protocol.RepairResponse;
 import io.runflat.storage.LogDamage;
@@ -124,12 +123,10 @@ public final class RepairService implements ConnectionListener {
         }
 
         @Override
-        public void acceptBatches(ByteBuf source, int index, int length) {
+        public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
             message.writeBytes(source, index, length);
             batchBytes += length;
-            for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
-                nextOffset = RecordBatches.getEndOffset(source, next);
-            }
+            nextOffset = endOffset;
         }
     }
 }

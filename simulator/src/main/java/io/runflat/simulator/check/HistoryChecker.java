@@ -90,7 +90,7 @@ public final class HistoryChecker {
     /** Reads once from {@code offset}, checks the result, and returns the next offset to read. */
     public long readAndCheck(SimulatedBroker broker, Partition partition, long offset, int maxBytes) {
         long[] nextOffset = {offset};
-        ReadStatus status = partition.read(offset, maxBytes, true, (source, index, length) -> {
+        ReadStatus status = partition.read(offset, maxBytes, true, (source, index, length, _) -> {
             for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
                 checkPromise(
                         RecordBatches.isValid(source, next, index + length),

@@ -213,9 +213,9 @@ final class WalBackedLog implements PartitionLog {
             if (end == start) {
                 return readBytes > 0 ? ReadStatus.OK : ReadStatus.LOST;
             }
-            sink.acceptBatches(chunk.getBuffer(), start, end - start);
-            readBytes += end - start;
             nextOffset = chunk.getOffsetAt(end);
+            sink.acceptBatches(chunk.getBuffer(), start, end - start, nextOffset);
+            readBytes += end - start;
             if (tailChunk == null) {
                 coldReader.recordRead(chunk, end);
             }
