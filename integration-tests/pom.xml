@@ -54,11 +54,38 @@
       </plugin>
       <plugin>
         <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>copy-older-java-client</id>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>3.9.2</version>
+                  <destFileName>kafka-clients-3.9.jar</destFileName>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- One test class at a time per 8 cores. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <runflat.launcher>${project.basedir}/../bin/runflat</runflat.launcher>
             <runflat.archive>${project.basedir}/../cli/target/runflat-${project.version}.tar.gz</runflat.archive>
+            <runflat.older.java.client>${project.build.directory}/kafka-clients-3.9.jar</runflat.older.java.client>
           </systemPropertyVariables>
         </configuration>
         <executions>

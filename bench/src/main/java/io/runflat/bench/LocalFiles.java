@@ -1,9 +1,11 @@
 package io.runflat.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -66,6 +68,17 @@ public final class LocalFiles {
         }
         // A colon needs no escape in a value, and listener addresses are easier to read without it.
         replaceFile(file, text.toString().replace("\\:", ":"));
+    }
+
+    /** Copies a resource of {@code owner}'s package into {@code directory}, and returns the copy. */
+    public static Path copyResource(Class<?> owner, String name, Path directory) {
+        Path file = directory.resolve(name);
+        try (InputStream resource = owner.getResourceAsStream(name)) {
+            replaceFile(file, new String(resource.readAllBytes(), UTF_8));
+            return file;
+        } catch (IOException e) {
+            throw new BenchException("Cannot read resource " + name, e);
+        }
     }
 
     public static String readText(Path file) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.bench.Waits;
 import io.runflat.bench.cluster.RunflatLauncher;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +25,11 @@ final class ExternalCommand implements AutoCloseable {
 
     /** An argument that is a list contributes each of its elements. */
     ExternalCommand(Path directory, Object... arguments) throws IOException {
-        command = flattenArguments(List.of(arguments)).toList();
+        this(directory, /* keepsInputOpen= */ false, List.of(arguments));
+    }
+
+    private ExternalCommand(Path directory, boolean keepsInputOpen, List<?> arguments) throws IOException {
+        command = flattenArguments(arguments).toList();
         BufferLeakCheck.addDirectory(directory);
         outputFile = Files.createTempFile(directory, "command", ".out");
         errorFile = Files.createTempFile(directory, "command", ".err");
@@ -34,7 +39,25 @@ final class ExternalCommand implements AutoCloseable {
                 .redirectError(errorFile.toFile());
         builder.environment().put("RUNFLAT_OPTS", String.join(" ", TestCluster.JVM_OPTIONS));
         process = builder.start();
-        process.getOutputStream().close();
+        if (!keepsInputOpen) {
+            process.getOutputStream().close();
+        }
+    }
+
+    /** Starts a command that reads {@link #getInput} until the caller closes it. */
+    static ExternalCommand startWithInput(Path directory, List<?> arguments) throws IOException {
+        return new ExternalCommand(directory, /* keepsInputOpen= */ true, arguments);
+    }
+
+    static List<?> buildJavaCommand(String classPath, Class<?> mainClass) {
+        Path java = Path.of(System.getProperty("java.home"), "bin", "java");
+        return List.of(java, TestCluster.JVM_OPTIONS, "-cp", classPath, mainClass.getName());
+    }
+
+    /** Runs the main class of one of Kafka's scripts, and returns its standard output. */
+    static String runKafkaTool(Path directory, Class<?> mainClass, Object... arguments) throws IOException {
+        return runCommand(
+                directory, buildJavaCommand(System.getProperty("java.class.path"), mainClass), List.of(arguments));
     }
 
     /** Returns the standard output of a command that must succeed. */
@@ -49,6 +72,16 @@ final class ExternalCommand implements AutoCloseable {
         assertThat(hasExited ? process.exitValue() : null)
                 .as("exit code of %s%n%s%s", command, readOutput(), readErrors())
                 .isEqualTo(expectedCode);
+        return this;
+    }
+
+    OutputStream getInput() {
+        return process.getOutputStream();
+    }
+
+    /** Sends SIGTERM. */
+    ExternalCommand requestStop() {
+        process.destroy();
         return this;
     }
 

@@ -184,13 +184,9 @@ class ReassignmentIT {
     }
 
     private static String runReassignTool(Path plan, Object... arguments) throws IOException {
-        return ExternalCommand.runCommand(
+        return ExternalCommand.runKafkaTool(
                 directory,
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                TestCluster.JVM_OPTIONS,
-                "-cp",
-                System.getProperty("java.class.path"),
-                ReassignPartitionsCommand.class.getName(),
+                ReassignPartitionsCommand.class,
                 "--bootstrap-server=" + cluster.getBootstrapServers(),
                 "--reassignment-json-file=" + plan,
                 List.of(arguments));

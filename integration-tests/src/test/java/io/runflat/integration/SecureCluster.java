@@ -158,11 +158,9 @@ final class SecureCluster implements AutoCloseable {
         Path settingsFile = Files.write(
                 directory.resolve("admin.properties"),
                 createAdminSettings().entrySet().stream().map(Object::toString).toList());
-        return ExternalCommand.runCommand(
+        return ExternalCommand.runKafkaTool(
                 directory,
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                TestCluster.JVM_OPTIONS,
-                List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()),
+                mainClass,
                 List.of("--bootstrap-server", cluster.getBootstrapServers(), "--command-config", settingsFile),
                 List.of(arguments));
     }

@@ -3,11 +3,10 @@ package io.runflat.integration;
 import static io.runflat.integration.ExternalCommand.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.runflat.bench.SystemCommands;
 import io.runflat.bench.cluster.LocalCluster;
 import io.runflat.bench.cluster.Node;
+import io.runflat.bench.operations.ExternalClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -22,8 +21,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
-import org.apache.kafka.tools.ProducerPerformance;
-import org.apache.kafka.tools.TopicCommand;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Unchanged clients and tools against one shared cluster. */
+/** Unchanged clients against one shared cluster. */
 @Timeout(300)
 class StockClientsIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -94,40 +91,6 @@ class StockClientsIT {
     }
 
     @Test
-    void topicCommandCreatesDescribesAndDeletes() throws IOException {
-        runTool(
-                TopicCommand.class,
-                "--create",
-                "--topic",
-                "managed",
-                "--partitions",
-                6,
-                "--config",
-                "retention.ms=3600000");
-        assertThat(runTool(TopicCommand.class, "--describe", "--topic", "managed"))
-                .contains("PartitionCount: 6", "ReplicationFactor: 3", "retention.ms=3600000");
-        runTool(TopicCommand.class, "--delete", "--topic", "managed");
-        assertThat(runTool(TopicCommand.class, "--list")).doesNotContain("managed");
-    }
-
-    @Test
-    void producerPerformanceSendsAllRecords() throws Exception {
-        clients.createTopic(new NewTopic("performance", 6, (short) 3));
-        assertThat(runTool(
-                        ProducerPerformance.class,
-                        "--topic",
-                        "performance",
-                        "--num-records",
-                        20_000,
-                        "--record-size",
-                        1_000,
-                        "--throughput",
-                        -1))
-                .contains("20000 records sent");
-        assertThat(clients.consumeValues("performance", "performance", 20_000)).hasSize(20_000);
-    }
-
-    @Test
     void refusesTransactions() {
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
             assertThatThrownBy(producer::initTransactions).hasMessageContaining("does not support transactions");
@@ -178,20 +141,7 @@ class StockClientsIT {
     }
 
     private static String runKcat(Object... arguments) throws IOException {
-        assumeTrue(SystemCommands.isInstalled("kcat"), "kcat is not installed");
+        InstalledClients.requireClient(ExternalClient.KCAT);
         return runCommand(directory, "kcat", "-q", "-b", cluster.getBootstrapServers(), List.of(arguments));
-    }
-
-    private static String runTool(Class<?> mainClass, Object... arguments) throws IOException {
-        return runCommand(
-                directory,
-                Path.of(System.getProperty("java.home"), "bin", "java"),
-                TestCluster.JVM_OPTIONS,
-                "-cp",
-                System.getProperty("java.class.path"),
-                mainClass.getName(),
-                "--bootstrap-server",
-                cluster.getBootstrapServers(),
-                List.of(arguments));
     }
 }

@@ -3,10 +3,6 @@ package io.runflat.bench.cluster;
 import io.runflat.bench.BenchException;
 import io.runflat.bench.LocalFiles;
 import io.runflat.bench.Units;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -39,7 +33,7 @@ public record ClusterLayout(Path directory, String clusterId, int brokerCount, i
 
     /** Creates a layout with a new cluster ID. A {@code basePort} of 0 selects free ports. */
     static ClusterLayout createLayout(Path directory, int brokerCount, int controllerCount, int basePort) {
-        int firstPort = basePort != 0 ? basePort : findFreePorts(getPortCount(brokerCount, controllerCount));
+        int firstPort = basePort != 0 ? basePort : Ports.reservePorts(getPortCount(brokerCount, controllerCount));
         return new ClusterLayout(directory, Uuid.randomUuid().toString(), brokerCount, controllerCount, firstPort);
     }
 
@@ -82,25 +76,6 @@ public record ClusterLayout(Path directory, String clusterId, int brokerCount, i
             nodes.add(new Node(1 + index, true, basePort + index, basePort + brokerCount + index, directory));
         }
         return nodes;
-    }
-
-    static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket()) {
-            socket.setReuseAddress(true);
-            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(Node.HOST), port));
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
-    }
-
-    /** Searches below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
-    private static int findFreePorts(int portCount) {
-        return ThreadLocalRandom.current()
-                .ints(100, 10_000, 18_000)
-                .filter(first -> IntStream.range(first, first + portCount).allMatch(ClusterLayout::isPortFree))
-                .findFirst()
-                .orElseThrow(() -> new BenchException("Found no " + portCount + " consecutive free ports"));
     }
 
     private static int getPortCount(int brokerCount, int controllerCount) {

@@ -319,7 +319,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static void checkPortsAreFree(Node node) {
         for (int port : List.of(node.port(), node.internalPort())) {
-            if (!ClusterLayout.isPortFree(port)) {
+            if (!Ports.isPortFree(port)) {
                 throw new BenchException("Cannot bind port " + port + " for " + node.getName()
                         + ": it is in use or not permitted. Free it or choose another base port");
             }

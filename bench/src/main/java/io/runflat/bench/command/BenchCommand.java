@@ -13,6 +13,7 @@ import picocli.CommandLine.Mixin;
             VerifyCommand.class,
             MergeCommand.class,
             CompareCommand.class,
+            OperationsCommand.class,
             ConnectionsCommand.class
         })
 public final class BenchCommand {

@@ -1,11 +1,7 @@
 package io.runflat.bench.command;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.Units;
 import io.runflat.bench.cluster.NodeLauncher;
-import io.runflat.bench.cluster.RunflatLauncher;
 import io.runflat.bench.compare.Comparison;
-import io.runflat.bench.compare.KafkaLauncher;
 import io.runflat.bench.compare.ScenarioPreset;
 import io.runflat.bench.fault.Scenario;
 import io.runflat.bench.report.ReportPrinter;
@@ -15,8 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,22 +27,6 @@ import picocli.CommandLine.Unmatched;
             "Also takes the load and fault options of 'bench run'; --warm-up defaults to 45s."
         })
 final class CompareCommand extends ConsoleCommand {
-    private static final String KAFKA = "kafka";
-
-    @Option(
-            names = "--systems",
-            paramLabel = "NAME",
-            split = ",",
-            defaultValue = "runflat,kafka",
-            description = "Any of runflat, kafka and baseline (default: ${DEFAULT-VALUE}).")
-    List<String> systemNames;
-
-    @Option(
-            names = "--baseline-launcher",
-            paramLabel = "FILE",
-            description = "bin/runflat of another build, run as the system 'baseline'.")
-    Optional<Path> baselineLauncher = Optional.empty();
-
     @Option(
             names = "--scenarios",
             paramLabel = "NAME",
@@ -64,25 +42,13 @@ final class CompareCommand extends ConsoleCommand {
     List<Long> rates = new ArrayList<>();
 
     @Option(
-            names = "--repeats",
-            paramLabel = "N",
-            description = "Runs per system and case (default: ${DEFAULT-VALUE}).")
-    int repetitionCount = 3;
-
-    @Option(
             names = "--output",
             paramLabel = "D",
             description = "Directory for results.md, the plots and the JSON reports (default: ${DEFAULT-VALUE}).")
     Path outputDirectory = Path.of("bench-results");
 
-    @Option(
-            names = "--cache-dir",
-            paramLabel = "D",
-            description = "Where Kafka's jars are kept (default: ${DEFAULT-VALUE}).")
-    Path cacheDirectory = Path.of(System.getProperty("user.home"), ".cache", "runflat");
-
-    @Option(names = "--kafka-property", paramLabel = "KEY=VALUE", description = "Extra property for every Kafka node.")
-    Map<String, String> kafkaProperties = new LinkedHashMap<>();
+    @Mixin
+    ComparisonOptions compared = new ComparisonOptions();
 
     @Mixin
     RigOptions rig = new RigOptions();
@@ -92,20 +58,17 @@ final class CompareCommand extends ConsoleCommand {
 
     @Override
     int runCommand(PrintWriter out) {
-        Units.checkRange("--repeats", repetitionCount, 1, 1000);
-        if (baselineLauncher.isPresent() != systemNames.contains("baseline")) {
-            throw new BenchException("--baseline-launcher and the name 'baseline' in --systems need each other");
-        }
+        compared.validateOptions();
         SequencedMap<String, Scenario> cases = buildCases();
         rig.enableIsolation();
-        SequencedMap<String, NodeLauncher> systems = new LinkedHashMap<>();
-        systemNames.forEach(name -> systems.put(name, createLauncher(name)));
+        SequencedMap<String, NodeLauncher> systems = compared.createLaunchers(rig.getBrokerMemoryBytes());
         ReportPrinter printer = new ReportPrinter(out);
         Comparison comparison = new Comparison(rig, systems, outputDirectory, printer);
-        cases.forEach((name, scenario) -> comparison.runCase(name, scenario, repetitionCount));
+        cases.forEach((name, scenario) -> comparison.runCase(name, scenario, compared.repetitionCount));
         printer.printLine("\n" + comparison.formatResults() + "\nThe results are in " + outputDirectory);
         // Default Kafka does not sync, so its losses are a result of the comparison and not a failure of the command.
-        if (systemNames.stream().anyMatch(name -> !name.equals(KAFKA) && comparison.hasViolations(name))) {
+        if (systems.keySet().stream()
+                .anyMatch(name -> !name.equals(ComparisonOptions.KAFKA) && comparison.hasViolations(name))) {
             return VIOLATION_EXIT_CODE;
         }
         return comparison.hasIncompleteRuns() ? ExitCode.SOFTWARE : ExitCode.OK;
@@ -127,14 +90,5 @@ final class CompareCommand extends ConsoleCommand {
             }
         }
         return cases;
-    }
-
-    private NodeLauncher createLauncher(String system) {
-        return switch (system) {
-            case "runflat" -> RunflatLauncher.findLauncher();
-            case "baseline" -> new RunflatLauncher(baselineLauncher.orElseThrow());
-            case KAFKA -> new KafkaLauncher(cacheDirectory, rig.getBrokerMemoryBytes(), kafkaProperties);
-            default -> throw new BenchException("Unknown system '" + system + "'; expected runflat, kafka or baseline");
-        };
     }
 }

@@ -1,17 +1,13 @@
 package io.runflat.bench.compare;
 
-import io.runflat.bench.BenchException;
 import io.runflat.bench.LocalFiles;
 import io.runflat.bench.SystemCommands;
 import io.runflat.bench.Units;
 import io.runflat.bench.cluster.ClusterLayout;
 import io.runflat.bench.cluster.Node;
 import io.runflat.bench.cluster.NodeLauncher;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,12 +107,6 @@ public final class KafkaLauncher implements NodeLauncher {
     }
 
     private Path copyResource(String name) {
-        Path file = directory.resolve(name);
-        try (InputStream resource = KafkaLauncher.class.getResourceAsStream(name)) {
-            Files.copy(resource, file, StandardCopyOption.REPLACE_EXISTING);
-            return file;
-        } catch (IOException e) {
-            throw new BenchException("Cannot write " + file, e);
-        }
+        return LocalFiles.copyResource(KafkaLauncher.class, name, directory);
     }
 }

@@ -7,18 +7,18 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Releases resources in reverse order of acquisition, on {@link #close} or when a signal ends the JVM. */
-final class Cleanup implements AutoCloseable {
+public final class Cleanup implements AutoCloseable {
     private final Deque<Runnable> actions = new ArrayDeque<>();
     private final Consumer<String> warnings;
     private boolean isClosed;
 
-    Cleanup(Consumer<String> warnings) {
+    public Cleanup(Consumer<String> warnings) {
         this.warnings = warnings;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "rig-cleanup"));
     }
 
     /** Acquisition and registration are atomic with respect to {@link #close}. */
-    synchronized <T> T acquireResource(Supplier<T> acquire, Consumer<T> release) {
+    public synchronized <T> T acquireResource(Supplier<T> acquire, Consumer<T> release) {
         if (isClosed) {
             throw new BenchException("The run was interrupted");
         }
@@ -31,7 +31,7 @@ final class Cleanup implements AutoCloseable {
         return isClosed;
     }
 
-    void addAction(Runnable action) {
+    public void addAction(Runnable action) {
         acquireResource(() -> action, Runnable::run);
     }
 

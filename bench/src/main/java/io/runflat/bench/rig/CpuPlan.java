@@ -2,6 +2,9 @@ package io.runflat.bench.rig;
 
 import io.runflat.bench.BenchException;
 import io.runflat.bench.LocalFiles;
+import io.runflat.bench.SystemCommands;
+import io.runflat.bench.cluster.ClusterOptions;
+import io.runflat.bench.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -10,17 +13,29 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Divides a CPU list: the brokers in order, then one shared CPU per controller, and the rest for the generator. */
-record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int controllerCount) {
+public record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int controllerCount) {
     private static final Pattern RANGE = Pattern.compile("(\\d{1,5})(?:-(\\d{1,5}))?");
     private static final String ALLOWED_CPUS_KEY = "Cpus_allowed_list:";
 
-    CpuPlan {
+    public CpuPlan {
         long requiredCount = (long) brokerCount * coresPerBroker + controllerCount + 1;
         if (cpus.size() < requiredCount) {
             throw new BenchException("--cpus has " + cpus.size() + " CPUs, but " + brokerCount + " brokers of "
                     + coresPerBroker + " cores, " + controllerCount + " controllers and the generator need at least "
                     + requiredCount);
         }
+    }
+
+    /** Pins the nodes from their next start, and this process until {@code cleanup} closes. */
+    public static void pinProcesses(
+            String cpuList, int coresPerBroker, LocalCluster cluster, ClusterOptions options, Cleanup cleanup) {
+        List<Integer> brokerIds = cluster.getBrokerIds();
+        List<Integer> controllerIds = cluster.getControllerIds();
+        CpuPlan plan = new CpuPlan(parseCpuList(cpuList), brokerIds.size(), coresPerBroker, controllerIds.size());
+        brokerIds.forEach(nodeId -> options.setCpuList(nodeId, plan.getBrokerCpus(brokerIds.indexOf(nodeId))));
+        controllerIds.forEach(nodeId -> options.setCpuList(nodeId, plan.getControllerCpus()));
+        cleanup.acquireResource(CpuPlan::readAllowedCpuList, CpuPlan::pinOwnProcess);
+        pinOwnProcess(plan.getGeneratorCpus());
     }
 
     /** Parses the kernel's list format, such as {@code 0-7,16}. */
@@ -55,6 +70,23 @@ record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int cont
 
     private String formatCpus(int fromIndex, int toIndex) {
         return cpus.subList(fromIndex, toIndex).stream().map(Object::toString).collect(Collectors.joining(","));
+    }
+
+    private static void pinOwnProcess(String cpuList) {
+        Object[] command = {
+            "taskset",
+            "--all-tasks",
+            "--pid",
+            "--cpu-list",
+            cpuList,
+            ProcessHandle.current().pid()
+        };
+        try {
+            SystemCommands.runCommand(command);
+        } catch (BenchException e) {
+            // taskset fails if a thread exits between being listed and being pinned.
+            SystemCommands.runCommand(command);
+        }
     }
 
     private static IntStream parseRange(String range) {

@@ -66,7 +66,8 @@ public final class Rig {
         LocalCluster cluster = LocalCluster.openCluster(clusterOptions);
         DiskFaults disks = options.hasLoopDisks ? loopDisks : new InjectedDiskFaults(cluster);
         LocalClusterControl control = new LocalClusterControl(cluster, disks, load, scenario.getFaults());
-        options.cpuList.ifPresent(cpuList -> pinProcesses(cpuList, cluster, clusterOptions));
+        options.cpuList.ifPresent(
+                cpuList -> CpuPlan.pinProcesses(cpuList, options.coresPerBroker, cluster, clusterOptions, cleanup));
         if (options.hasLoopDisks) {
             isolateNodes(cluster, clusterOptions);
         }
@@ -118,33 +119,6 @@ public final class Rig {
             options.jvmOptions.forEach(option -> clusterOptions.addJvmOption(_ -> true, option));
         }
         return clusterOptions;
-    }
-
-    private void pinProcesses(String cpuList, LocalCluster cluster, ClusterOptions clusterOptions) {
-        CpuPlan plan = new CpuPlan(
-                CpuPlan.parseCpuList(cpuList), options.brokerCount, options.coresPerBroker, options.controllerCount);
-        List<Integer> brokerIds = cluster.getBrokerIds();
-        brokerIds.forEach(nodeId -> clusterOptions.setCpuList(nodeId, plan.getBrokerCpus(brokerIds.indexOf(nodeId))));
-        cluster.getControllerIds().forEach(nodeId -> clusterOptions.setCpuList(nodeId, plan.getControllerCpus()));
-        cleanup.acquireResource(CpuPlan::readAllowedCpuList, Rig::pinOwnProcess);
-        pinOwnProcess(plan.getGeneratorCpus());
-    }
-
-    private static void pinOwnProcess(String cpuList) {
-        Object[] command = {
-            "taskset",
-            "--all-tasks",
-            "--pid",
-            "--cpu-list",
-            cpuList,
-            ProcessHandle.current().pid()
-        };
-        try {
-            SystemCommands.runCommand(command);
-        } catch (BenchException e) {
-            // taskset fails if a thread exits between being listed and being pinned.
-            SystemCommands.runCommand(command);
-        }
     }
 
     private void isolateNodes(LocalCluster cluster, ClusterOptions clusterOptions) {

@@ -1,0 +1,32 @@
+package io.runflat.bench.command;
+
+import io.runflat.bench.operations.OperationComparison;
+import io.runflat.bench.operations.OperationOptions;
+import io.runflat.bench.report.ReportPrinter;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "operations",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        description =
+                "Time codecs, record sizes, TLS, offset commits, rebalances and Metadata on Runflat and Apache Kafka alternately.")
+final class OperationsCommand extends ConsoleCommand {
+    @Mixin
+    OperationOptions options = new OperationOptions();
+
+    @Mixin
+    ComparisonOptions compared = new ComparisonOptions();
+
+    @Override
+    int runCommand(PrintWriter out) {
+        compared.validateOptions();
+        OperationComparison comparison = new OperationComparison(options, new ReportPrinter(out));
+        comparison.compareSystems(
+                compared.createLaunchers(OperationComparison.BROKER_MEMORY_BYTES), compared.repetitionCount);
+        return ExitCode.OK;
+    }
+}
