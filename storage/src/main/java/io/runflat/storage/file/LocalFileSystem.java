@@ -157,7 +157,9 @@ public final class LocalFileSystem implements FileSystem {
     @Override
     public long getUsableBytes(Path directory) {
         // One statvfs call; Files.getFileStore would also parse the mount table.
-        return directory.toFile().getUsableSpace();
+        long usableBytes = directory.toFile().getUsableSpace();
+        // A file system without a size, such as ramfs, reports 0 for both. Only ENOSPC tells that it is full.
+        return usableBytes == 0 && getTotalBytes(directory) == 0 ? Long.MAX_VALUE : usableBytes;
     }
 
     @Override

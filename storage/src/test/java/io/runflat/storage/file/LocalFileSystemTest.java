@@ -78,6 +78,13 @@ final class LocalFileSystemTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void fileSystemWithoutASizeIsNotFull() {
+        assertThat(fileSystem.getUsableBytes(Path.of("/proc"))).isEqualTo(Long.MAX_VALUE);
+        assertThat(fileSystem.getUsableBytes(Path.of("."))).isLessThan(Long.MAX_VALUE);
+    }
+
+    @Test
     void onlyLackOfSpaceCountsAsFull() {
         assertThat(LocalFileSystem.translateError(new IOException("No space left on device")))
                 .isInstanceOf(DiskFullException.class);
