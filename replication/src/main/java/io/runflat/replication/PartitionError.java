@@ -17,5 +17,7 @@ public enum PartitionError {
     STORAGE_ERROR,
     INVALID_PRODUCER_EPOCH,
     OUT_OF_ORDER_SEQUENCE_NUMBER,
+    /** The batch is committed, at an offset that is no longer known. Clients report success. */
+    DUPLICATE_SEQUENCE_NUMBER,
     OFFSET_OUT_OF_RANGE
 }

@@ -48,6 +48,27 @@ class IdempotenceTest {
     }
 
     @Test
+    void duplicateBeforeLastFiveBatchesSucceedsWithoutAnOffsetOnceCommitted() {
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.getBroker(3).setDiskStalled(true);
+        for (int sequence = 0; sequence < 6; sequence++) {
+            send(0, sequence);
+        }
+        AppendResult duplicate = send(0, 0);
+        cluster.scheduler.runForMs(500);
+        assertThat(duplicate.isDone()).isFalse();
+
+        cluster.getBroker(2).setDiskStalled(false);
+        cluster.getBroker(3).setDiskStalled(false);
+        assertThat(cluster.waitForResult(duplicate).error).isEqualTo(PartitionError.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(duplicate.baseOffset).isEqualTo(-1);
+
+        cluster.elect(2, List.of(1, 2, 3));
+        assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(cluster.getBroker(2).readCommitted()).hasSize(6);
+    }
+
+    @Test
     void secondBatchOfNewProducerIsRetriableUntilFirstArrives() {
         assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(sendAndWait(0, 0).baseOffset).isZero();

@@ -12,6 +12,9 @@ public interface ProducerHistory {
     long STALE_PRODUCER_EPOCH = -3;
     long OUT_OF_ORDER_SEQUENCE = -4;
 
+    /** The batch's sequences were appended before the last five batches, so its offset is not known. */
+    long OLD_DUPLICATE = -5;
+
     /**
      * Returns the base offset of the original if the batch is a duplicate, and otherwise one of the constants. An unknown
      * producer or a higher producer epoch is next in sequence only at sequence 0. Sequences wrap to 0 after {@link

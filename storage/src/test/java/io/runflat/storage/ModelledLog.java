@@ -147,7 +147,7 @@ final class ModelledLog {
                 TestBatch batch = batches.get(age);
                 assertThat(log.getProducerHistory()
                                 .classifyBatch(producerId, (short) 0, batch.baseSequence(), batch.recordCount()))
-                        .isEqualTo(age < 5 ? batch.baseOffset() : ProducerHistory.OUT_OF_ORDER_SEQUENCE);
+                        .isEqualTo(age < 5 ? batch.baseOffset() : ProducerHistory.OLD_DUPLICATE);
             }
             assertThat(log.getProducerHistory()
                             .classifyBatch(

@@ -1,6 +1,7 @@
 package io.runflat.storage;
 
 import static io.runflat.storage.ProducerHistory.NEXT_IN_SEQUENCE;
+import static io.runflat.storage.ProducerHistory.OLD_DUPLICATE;
 import static io.runflat.storage.ProducerHistory.OUT_OF_ORDER_SEQUENCE;
 import static io.runflat.storage.ProducerHistory.STALE_PRODUCER_EPOCH;
 import static io.runflat.storage.ProducerHistory.UNKNOWN_PRODUCER;
@@ -34,6 +35,26 @@ final class ProducerTableTest {
         recordBatch(1, 0, Integer.MAX_VALUE - 1, 3, 0, 0);
 
         assertThat(classifyBatch(1, 0, 1, 1)).isEqualTo(NEXT_IN_SEQUENCE);
+    }
+
+    @Test
+    void oldDuplicateIsRecognizedOnlyWithinTheContiguousRun() {
+        int firstSequence = Integer.MAX_VALUE - 3;
+        for (int index = 0; index < 8; index++) {
+            recordBatch(1, 0, (firstSequence + 2 * index) & Integer.MAX_VALUE, 2, 2L * index, 0);
+        }
+
+        assertThat(classifyBatch(1, 0, firstSequence, 2)).isEqualTo(OLD_DUPLICATE);
+        assertThat(classifyBatch(1, 0, 0, 2)).isEqualTo(OLD_DUPLICATE);
+        assertThat(classifyBatch(1, 0, 0, 3)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+        assertThat(classifyBatch(1, 0, firstSequence - 1, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+        assertThat(classifyBatch(1, 0, 13, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+        assertThat(classifyBatch(1, 0, -1, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+
+        recordBatch(1, 0, 50, 1, 16, 0);
+        assertThat(classifyBatch(1, 0, 12, 2)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+        table.truncateTo(16);
+        assertThat(classifyBatch(1, 0, 0, 2)).isEqualTo(OLD_DUPLICATE);
     }
 
     @Test

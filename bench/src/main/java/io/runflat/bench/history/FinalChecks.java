@@ -1,6 +1,7 @@
 package io.runflat.bench.history;
 
 import static io.runflat.bench.history.ViolationKind.DUPLICATE_RECORD;
+import static io.runflat.bench.history.ViolationKind.INVALID_OFFSET;
 import static io.runflat.bench.history.ViolationKind.INVENTED_COMMIT;
 import static io.runflat.bench.history.ViolationKind.LOST_COMMIT;
 import static io.runflat.bench.history.ViolationKind.LOST_RECORD;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 
 /** The checks that run once producers and groups have stopped. */
 public final class FinalChecks {
+    private static final int REMEMBERED_BATCH_COUNT = 5;
+
     private final History history;
     private final Violations violations;
 
@@ -64,10 +67,18 @@ public final class FinalChecks {
                 .limit(history.getSettings().producerCount())
                 .toList();
         long endOffset = table.getEndOffset();
+        boolean isFullyObserved = true;
         for (long offset = 0; offset < endOffset; offset++) {
             int entry = table.getEntry(offset);
             if (entry != OffsetTable.UNOBSERVED) {
                 scans.get(OffsetTable.getProducer(entry)).checkEntry(offset, entry);
+            } else {
+                isFullyObserved = false;
+            }
+        }
+        for (History.SentRecord record : history.recordsWithoutOffset) {
+            if (record.partition() == partition) {
+                scans.get(record.producer()).checkRecordWithoutOffset(record, isFullyObserved);
             }
         }
         return scans.stream().mapToLong(scan -> scan.legalDuplicateCount).sum();
@@ -94,6 +105,17 @@ public final class FinalChecks {
 
         SequenceScan(int partition) {
             this.partition = partition;
+        }
+
+        /** Only a record that five later ones follow may lack its offset, and it must be in the log. */
+        void checkRecordWithoutOffset(History.SentRecord record, boolean isFullyObserved) {
+            String description = "record " + record.sequence() + " of producer " + record.producer()
+                    + " was acknowledged without an offset";
+            if (!isIdempotent || highestOrderedSequence - record.sequence() < REMEMBERED_BATCH_COUNT) {
+                violations.addViolation(INVALID_OFFSET, partition, -1, description);
+            } else if (isFullyObserved && !seenSequences.get(Math.toIntExact(record.sequence()))) {
+                violations.addViolation(LOST_RECORD, partition, -1, description + " and is not in the log");
+            }
         }
 
         void checkEntry(long offset, int entry) {

@@ -7,6 +7,8 @@ import static io.runflat.bench.history.ViolationKind.OFFSET_CONFLICT;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class History {
             boolean hasRetention,
             List<String> groupIds) {}
 
+    record SentRecord(int producer, int partition, long sequence) {}
+
+    final Queue<SentRecord> recordsWithoutOffset = new ConcurrentLinkedQueue<>();
     final List<AtomicLongArray> sentCounts;
     final List<OffsetTable> tables;
 
@@ -77,6 +82,11 @@ public final class History {
 
     public void recordAcknowledgment(int producer, int partition, long sequence, long offset) {
         addObservation("an acknowledgment", partition, offset, OffsetTable.createEntry(producer, sequence, true));
+    }
+
+    /** For an idempotent retry that the broker recognized as a duplicate older than its last five batches. */
+    public void recordAcknowledgmentWithoutOffset(int producer, int partition, long sequence) {
+        recordsWithoutOffset.add(new SentRecord(producer, partition, sequence));
     }
 
     /** Returns whether the record is one that was sent, with the content that was sent. */

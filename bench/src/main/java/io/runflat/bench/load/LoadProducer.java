@@ -160,7 +160,11 @@ final class LoadProducer {
             return;
         }
         long nowNs = clock.getNowNs();
-        history.recordAcknowledgment(index, partition, sequence, metadata.offset());
+        if (metadata.hasOffset()) {
+            history.recordAcknowledgment(index, partition, sequence, metadata.offset());
+        } else {
+            history.recordAcknowledgmentWithoutOffset(index, partition, sequence);
+        }
         acknowledgmentLatencies.recordLatency(partition, intendedNs, nowNs);
         produceGaps.recordLatency(partition, Math.max(intendedNs, lastAcknowledgmentNs[partition]), nowNs);
         lastAcknowledgmentNs[partition] = nowNs;

@@ -108,6 +108,23 @@ class HistoryCheckTest {
     }
 
     @Test
+    void acceptsAnOldDuplicateWithoutAnOffsetOnlyIfItIsInTheLog() {
+        List<ByteBuffer> log = sendRecords(7);
+        readLog(createReader(), log.subList(1, 7));
+        history.recordAcknowledgmentWithoutOffset(0, 0, 1);
+        assertViolationsAtEnd(0, 6);
+        history.recordAcknowledgmentWithoutOffset(0, 0, 0);
+        assertViolationsAtEnd(0, 6, LOST_RECORD);
+    }
+
+    @Test
+    void detectsAMissingOffsetWithinTheLastFiveBatches() {
+        readLog(createReader(), sendRecords(5));
+        history.recordAcknowledgmentWithoutOffset(0, 0, 0);
+        assertViolationsAtEnd(0, 5, INVALID_OFFSET);
+    }
+
+    @Test
     void detectsAGap() {
         ReadChecker reader = createReader();
         reader.checkRecord(0, 0, KEY, sendRecord(0));

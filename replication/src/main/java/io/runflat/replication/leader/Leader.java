@@ -100,6 +100,17 @@ public final class Leader {
             awaitCommit(classification, recordCount, timeoutMs, callback);
             return;
         }
+        if (classification == ProducerHistory.OLD_DUPLICATE) {
+            CodeProbes.recordHit("replication.old_duplicate_batch");
+            gaps.recordAcceptance(producerId);
+            awaitCommit(
+                    log.getEndOffset(),
+                    0,
+                    timeoutMs,
+                    (error, _) -> callback.onAppendComplete(
+                            error == PartitionError.NONE ? PartitionError.DUPLICATE_SEQUENCE_NUMBER : error, -1));
+            return;
+        }
         if (!enoughReplicas) {
             gaps.recordRefusal(source, index, shard.getTimeMs());
             callback.onAppendComplete(PartitionError.NOT_ENOUGH_REPLICAS, -1);

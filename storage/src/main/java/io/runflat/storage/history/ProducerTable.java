@@ -15,6 +15,10 @@ import org.agrona.collections.Long2LongHashMap;
  */
 public final class ProducerTable implements ProducerHistory {
     private static final int RING_SIZE = 5;
+
+    /** Half of the sequence space, so that a sequence ahead of the next one never counts as an old one. */
+    private static final long MAX_RUN_LENGTH = 1 << 30;
+
     private static final int MISSING = -1;
     private static final long[] NO_WORDS = {};
 
@@ -58,7 +62,19 @@ public final class ProducerTable implements ProducerHistory {
                 return rows[pair];
             }
         }
-        return baseSequence == getNextSequence(row, state) ? NEXT_IN_SEQUENCE : OUT_OF_ORDER_SEQUENCE;
+        if (baseSequence == getNextSequence(row, state)) {
+            return NEXT_IN_SEQUENCE;
+        }
+        return precedesRing(row, state, baseSequence, recordCount) ? OLD_DUPLICATE : OUT_OF_ORDER_SEQUENCE;
+    }
+
+    /** Returns whether the sequences are within the contiguous run and before its last five batches. */
+    private boolean precedesRing(int row, long state, int baseSequence, int recordCount) {
+        int nextSequence = getNextSequence(row, state);
+        int oldestSequence = (int) (rows[locatePair(row, state, getBatchCount(state) - 1) + 1] >> Integer.SIZE);
+        int distance = (nextSequence - baseSequence) & Integer.MAX_VALUE;
+        int ringLength = (nextSequence - oldestSequence) & Integer.MAX_VALUE;
+        return baseSequence >= 0 && distance <= getRunLength(state) && distance - recordCount >= ringLength;
     }
 
     /** Ignores a batch that the table already covers, since a decoded table may be ahead of its log. */
@@ -80,13 +96,15 @@ public final class ProducerTable implements ProducerHistory {
         int baseSequence = RecordBatches.getBaseSequence(buffer, index);
         boolean continuesRing = epoch == getEpoch(state) && baseSequence == getNextSequence(row, state);
         int batchCount = continuesRing ? Math.min(getBatchCount(state) + 1, RING_SIZE) : 1;
-        long newState = packState(epoch, batchCount, (getNewestSlot(state) + 1) % RING_SIZE);
+        int recordCount = RecordBatches.getRecordCount(buffer, index);
+        long runLength = Math.min((continuesRing ? getRunLength(state) : 0) + recordCount, MAX_RUN_LENGTH);
+        long newState = packState(runLength, epoch, batchCount, (getNewestSlot(state) + 1) % RING_SIZE);
         int pair = locatePair(row, newState, 0);
         addUndoRecord(baseOffset, row, pair);
         rows[row + ROW_STATE] = newState;
         rows[row + ROW_APPEND_TIME] = nowMs;
         rows[pair] = baseOffset;
-        rows[pair + 1] = packSequence(baseSequence, RecordBatches.getRecordCount(buffer, index));
+        rows[pair + 1] = packSequence(baseSequence, recordCount);
     }
 
     public void advanceCommittedOffset(long offset) {
@@ -228,8 +246,13 @@ public final class ProducerTable implements ProducerHistory {
         return ((long) baseSequence << Integer.SIZE) | Integer.toUnsignedLong(recordCount);
     }
 
-    private static long packState(short epoch, int batchCount, int newestSlot) {
-        return ((long) epoch << 16) | ((long) batchCount << 8) | newestSlot;
+    private static long packState(long runLength, short epoch, int batchCount, int newestSlot) {
+        return (runLength << 32) | (Short.toUnsignedLong(epoch) << 16) | ((long) batchCount << 8) | newestSlot;
+    }
+
+    /** Returns how many sequences before the next one were appended without a gap. */
+    private static long getRunLength(long state) {
+        return state >>> 32;
     }
 
     private static short getEpoch(long state) {
