@@ -107,6 +107,6 @@ replica a later fault wiped. It now has two.
 
 ## Fuzzing
 
-Each of the ten targets ran for 10 minutes on one core, from 186,628 inputs (controller) to 21.7 million (record batches).
+Each of the ten targets ran for 10 minutes on one core, from 186,628 inputs (controller) to 29 million (message codecs).
 The only report was the target's fault: in `LeaderFuzzTest`, a forged subscription for the next leader epoch displaced the real
 follower, because the election came before the leader saw the forged connection close.
