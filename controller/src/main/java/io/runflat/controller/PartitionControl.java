@@ -21,13 +21,17 @@ import java.util.Map;
 final class PartitionControl {
     private static final long HANDOVER_TIMEOUT_MS = 300;
 
+    /** A leader spreads simultaneous handovers over this time, so all but the first get a longer timeout. */
+    private static final long HANDOVER_PACING_MS = 300;
+
     /** The timeout runs once {@code version}, which asks the leader to drain, has committed. */
     private static final class Handover {
         private final long version;
-        private long ageMs;
+        private long remainingMs;
 
-        Handover(long version) {
+        Handover(long version, boolean isFirst) {
             this.version = version;
+            this.remainingMs = HANDOVER_TIMEOUT_MS + (isFirst ? 0 : HANDOVER_PACING_MS);
         }
     }
 
@@ -42,7 +46,7 @@ final class PartitionControl {
         this.policy = new LeadershipPolicy(state);
         state.forEachPartition((partitionId, partition) -> {
             if (partition.handoverTarget() != NO_BROKER) {
-                handovers.put(partitionId, new Handover(writer.getWrittenVersion()));
+                handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty()));
             }
         });
     }
@@ -86,7 +90,7 @@ final class PartitionControl {
         if (next.handoverTarget() == NO_BROKER) {
             handovers.remove(partitionId);
         } else if (previous.handoverTarget() == NO_BROKER || previous.leader() != next.leader()) {
-            handovers.put(partitionId, new Handover(writer.getWrittenVersion()));
+            handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty()));
         }
         if (next.recovering() && !previous.recovering()) {
             CodeProbes.recordHit("controller.recovery_started");
@@ -130,9 +134,9 @@ final class PartitionControl {
         List<PartitionId> expired = new ArrayList<>();
         handovers.forEach((partitionId, handover) -> {
             if (handover.version <= writer.getCommittedVersion()) {
-                handover.ageMs += elapsedMs;
+                handover.remainingMs -= elapsedMs;
             }
-            if (handover.ageMs >= HANDOVER_TIMEOUT_MS) {
+            if (handover.remainingMs <= 0) {
                 expired.add(partitionId);
             }
         });

@@ -20,7 +20,7 @@ final class PreferredElections {
     private static final int MAX_BATCH_SIZE = 50;
 
     /** A batch grows by one for this many earlier handovers to the same broker. */
-    private static final int HANDOVERS_PER_INCREMENT = 4;
+    private static final int HANDOVERS_PER_INCREMENT = 8;
 
     /** A broker that returns only briefly gets no leadership. */
     private static final int REQUIRED_LIVE_INTERVALS = 8;

@@ -69,6 +69,29 @@ class IdempotenceTest {
     }
 
     @Test
+    void newLeaderHoldsBatchesThatOvertookTheirPredecessor() {
+        sendAndWait(0, 0);
+        cluster.elect(2, List.of(1, 2, 3));
+        AppendResult third = send(0, 3);
+        AppendResult second = send(0, 2);
+        cluster.scheduler.runForMs(10);
+
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+        assertThat(cluster.waitForResult(second).baseOffset).isEqualTo(2);
+        assertThat(cluster.waitForResult(third).baseOffset).isEqualTo(3);
+        assertThat(cluster.getBroker(2).readCommitted()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void heldBatchIsRefusedWhenLeadershipEnds() {
+        sendAndWait(0, 0);
+        cluster.elect(2, List.of(1, 2, 3));
+        AppendResult early = send(0, 2);
+        cluster.elect(3, List.of(1, 2, 3));
+        assertThat(early.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
     void secondBatchOfNewProducerIsRetriableUntilFirstArrives() {
         assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(sendAndWait(0, 0).baseOffset).isZero();

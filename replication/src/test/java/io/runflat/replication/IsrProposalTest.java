@@ -167,6 +167,42 @@ class IsrProposalTest {
     }
 
     @Test
+    void appendsIdempotentBatchesDuringHandoverAndRecognizesTheirRetries() {
+        cluster.handoverTarget = 2;
+        cluster.publish();
+        assertThat(cluster.proposals).extracting(Proposal::action).containsExactly(Action.COMPLETE_HANDOVER);
+        AppendResult committed = leader.append(7, 100, 0, 0);
+        cluster.scheduler.runForMs(50);
+        assertThat(committed.error).isEqualTo(PartitionError.NONE);
+
+        cluster.getBroker(2).setDiskStalled(true);
+        follower.setDiskStalled(true);
+        AppendResult inDoubt = leader.append(8, 100, 0, 1);
+        cluster.waitUntil(() -> cluster.getBroker(2).getLog().getEndOffset() == 2);
+        cluster.elect(2, List.of(1, 2, 3));
+        assertThat(inDoubt.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+
+        follower.setDiskStalled(false);
+        assertThat(cluster.waitForResult(cluster.getBroker(2).append(8, 100, 0, 1)).baseOffset)
+                .isEqualTo(1);
+        assertThat(cluster.getBroker(2).readCommitted()).containsExactly(7L, 8L);
+    }
+
+    @Test
+    void proposesRemovalAtFirstAppendIfSessionIsAlreadySilent() {
+        cluster.commitValues(7);
+        cluster.scheduler.runForMs(100);
+        follower.process.pause();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.proposals).isEmpty();
+
+        leader.append(8);
+        long appendTimeMs = cluster.scheduler.getNowMs();
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
+        assertThat(cluster.scheduler.getNowMs() - appendTimeMs).isLessThan(50);
+    }
+
+    @Test
     void resumesAppendsWhenHandoverDoesNotComplete() {
         cluster.handoverTarget = 2;
         cluster.publish();

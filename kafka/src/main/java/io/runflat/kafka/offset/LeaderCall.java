@@ -10,8 +10,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** An action on one partition's leader, which completes at most once. Owned by the partition's shard. */
 final class LeaderCall {
-    private static final long RETRY_INTERVAL_MS = 10;
-    private static final int MAX_RETRY_COUNT = 50;
+    private static final long RETRY_INTERVAL_MS = 4;
+    private static final int MAX_RETRY_COUNT = 125;
 
     @FunctionalInterface
     interface Action {

@@ -35,6 +35,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
 
     private final ShardContext shard;
     private final Target target;
+    private final CatchUpPacer pacer;
     private final Runnable onSessionClosed;
     private final Connection connection;
     private final CoalescedTask sendTask;
@@ -54,7 +55,9 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     private long lastUseMs;
     private boolean closed;
 
-    LeaderSession(ShardContext shard, Transport transport, Target target, Runnable onSessionClosed) {
+    LeaderSession(
+            ShardContext shard, Transport transport, Target target, CatchUpPacer pacer, Runnable onSessionClosed) {
+        this.pacer = pacer;
         this.shard = shard;
         this.target = target;
         this.onSessionClosed = onSessionClosed;
@@ -111,9 +114,10 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         return creditBytes;
     }
 
-    /** Catch-up proceeds only as fast as the disks absorb it beside the live traffic, and as the throttle allows. */
+    /** Catch-up proceeds only as fast as the disks and the loop absorb it beside live traffic, and as the throttle allows. */
     private void releaseCredit() {
         if (catchUpStores.isEmpty()
+                && (target.kind() == SessionKind.LIVE || pacer.hasBudget())
                 && (target.kind() != SessionKind.THROTTLED
                         || shard.getFollowerThrottle().tryAcquire(shard, consumedBytes))) {
             releasedBytes += consumedBytes;
@@ -160,7 +164,11 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     public void onMessage(ByteBuf message) {
         lastReceiveMs = shard.getTimeMs();
         consumedBytes += message.readableBytes();
+        long startNanos = shard.getLoop().getClock().getMonotonicNanos();
         LeaderMessages.readMessage(message, this);
+        if (target.kind() != SessionKind.LIVE) {
+            pacer.recordWork(startNanos);
+        }
         scheduleSend(target.kind() == SessionKind.LIVE
                 && consumedBytes > target.kind().getWindowBytes() / 2);
     }

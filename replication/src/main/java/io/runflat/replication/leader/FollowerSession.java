@@ -23,6 +23,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * so that messages grow when the network or a CPU is the bottleneck.
  */
 final class FollowerSession implements ConnectionListener, FollowerMessages.Handler {
+    private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int MAX_MESSAGE_BYTES = 512 * 1024;
     private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
     private static final long KEEP_ALIVE_INTERVAL_MS = 500;
@@ -54,6 +55,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private long lastEchoedSendNanos;
     private long lastSendMs;
     private long lastReceiveMs;
+    private long firstUnansweredSendMs = NOT_WAITING;
     private boolean closed;
 
     FollowerSession(ShardContext shard, FollowerSessions sessions, SessionKind kind, Connection connection) {
@@ -83,6 +85,11 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     /** Counts from the send time that the follower echoed, so a response that waited out a pause is not recent. */
     boolean hasRecentResponse() {
         return getNanos() - lastEchoedSendNanos < RECENT_RESPONSE_NANOS;
+    }
+
+    /** Returns the time since the first message that was sent after the follower's last one, or 0. */
+    long getSilenceMs() {
+        return Math.max(0, shard.getTimeMs() - firstUnansweredSendMs);
     }
 
     void addExpectedBytes(int byteCount) {
@@ -150,6 +157,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
 
     private void sendMessage(ByteBuf message) {
         creditBytes -= message.readableBytes();
+        firstUnansweredSendMs = Math.min(firstUnansweredSendMs, shard.getTimeMs());
         connection.send(message);
     }
 
@@ -171,6 +179,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     @Override
     public void onMessage(ByteBuf message) {
         lastReceiveMs = shard.getTimeMs();
+        firstUnansweredSendMs = NOT_WAITING;
         FollowerMessages.readMessage(message, this);
         scheduleSend();
     }

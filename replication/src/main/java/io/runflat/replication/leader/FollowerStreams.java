@@ -108,8 +108,9 @@ final class FollowerStreams {
                 busy = true;
             }
             if (follower.isRequired()) {
+                long silenceMs = stream == null ? 0 : stream.getSession().getSilenceMs();
                 follower.lag.updateStatus(
-                        nowMs, follower.receivedOffset, log.getEndOffset(), getLagTimeoutMs(follower));
+                        nowMs, follower.receivedOffset, log.getEndOffset(), silenceMs, getLagTimeoutMs(follower));
                 busy |= follower.receivedOffset < log.getEndOffset() || follower.streamLost;
             } else {
                 busy |= stream != null && !follower.lag.isReadmissionDue(nowMs);

@@ -34,12 +34,16 @@ final class LagDetector {
         return status;
     }
 
-    void updateStatus(long nowMs, long receivedOffset, long endOffset, long timeoutMs) {
+    /**
+     * {@code silenceMs} is how long the follower's session has left any message unanswered. Without it, each partition
+     * would start its own timeout at its next append, and a producer's connection would wait for them in series.
+     */
+    void updateStatus(long nowMs, long receivedOffset, long endOffset, long silenceMs, long timeoutMs) {
         if (receivedOffset >= probeOffset) {
             probeOffset = endOffset;
             probeTimeMs = nowMs;
         }
-        long lagMs = nowMs - probeTimeMs;
+        long lagMs = Math.max(nowMs - probeTimeMs, receivedOffset < endOffset ? silenceMs : 0);
         if (lagMs > timeoutMs + UNAVAILABLE_DELAY_MS) {
             status = Status.UNAVAILABLE;
         } else {

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 
 /** A replica's leader role for one leader epoch: it appends, advances the high watermark and acknowledges. */
 public final class Leader {
-    /** Appends resume after this long if the controller does not complete a handover. */
+    /** Held appends resume after this long if the controller does not complete a handover. */
     public static final long DRAIN_TIMEOUT_MS = 400;
 
     private final ReplicaState replica;
@@ -36,10 +36,14 @@ public final class Leader {
     private final FollowerStreams streams;
     private final PendingAppends pendingAppends = new PendingAppends();
     private final PendingLogStarts pendingLogStarts = new PendingLogStarts();
+    private final EarlyAppends earlyAppends;
     private final Ticker.Task tickTask;
 
     private int handoverTarget = PartitionInfo.NO_BROKER;
-    private long drainDeadlineMs;
+    private long drainStartMs;
+    /** The end of the last batch without a producer ID, which a retry would duplicate. */
+    private long drainOffset;
+
     private boolean markerCommitted;
     private boolean enoughReplicas;
     private boolean resigned;
@@ -53,6 +57,7 @@ public final class Leader {
         this.proposer = new IsrProposer(replica, batcher);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer);
         this.streams = new FollowerStreams(this, replica, replicaSet);
+        this.earlyAppends = new EarlyAppends(shard, log, this::completeAppend);
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
@@ -73,9 +78,16 @@ public final class Leader {
         return streams.isFollowedByIsr();
     }
 
-    /** Returns whether new appends should wait, so that none is in doubt when the leadership moves. */
+    /**
+     * Returns whether appends without a producer ID should wait, so that none is in doubt when the leadership moves.
+     * Idempotent ones continue until the election, because the next leader recognizes their retries.
+     */
     public boolean isDraining() {
-        return handoverTarget != PartitionInfo.NO_BROKER && shard.getTimeMs() < drainDeadlineMs;
+        return isHandoverPending() && shard.getTimeMs() >= drainStartMs;
+    }
+
+    private boolean isHandoverPending() {
+        return handoverTarget != PartitionInfo.NO_BROKER && shard.getTimeMs() < drainStartMs + DRAIN_TIMEOUT_MS;
     }
 
     FollowerStreams getStreams() {
@@ -84,14 +96,24 @@ public final class Leader {
 
     /** The caller has checked that the log store has capacity. */
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+        earlyAppends.submitAppend(source, index, length, timeoutMs, callback);
+    }
+
+    static long classifyBatch(ProducerHistory history, ByteBuf source, int index) {
         long producerId = RecordBatches.getProducerId(source, index);
-        int baseSequence = RecordBatches.getBaseSequence(source, index);
-        int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
-        long classification = producerId == RecordBatches.NO_PRODUCER_ID
+        return producerId == RecordBatches.NO_PRODUCER_ID
                 ? ProducerHistory.NEXT_IN_SEQUENCE
-                : log.getProducerHistory()
-                        .classifyBatch(
-                                producerId, RecordBatches.getProducerEpoch(source, index), baseSequence, recordCount);
+                : history.classifyBatch(
+                        producerId,
+                        RecordBatches.getProducerEpoch(source, index),
+                        RecordBatches.getBaseSequence(source, index),
+                        RecordBatches.getLastOffsetDelta(source, index) + 1);
+    }
+
+    private void completeAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+        long producerId = RecordBatches.getProducerId(source, index);
+        int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
+        long classification = classifyBatch(log.getProducerHistory(), source, index);
 
         SequenceGaps gaps = replica.getSequenceGaps();
         if (classification >= 0) {
@@ -125,6 +147,9 @@ public final class Leader {
             RecordBatches.setPosition(source, index, epoch, baseOffset);
             log.appendBatch(source, index, length);
             self.receivedOffset = log.getEndOffset();
+            if (producerId == RecordBatches.NO_PRODUCER_ID) {
+                drainOffset = log.getEndOffset();
+            }
             streams.scheduleSend(length);
             awaitCommit(baseOffset, recordCount, timeoutMs, callback);
         }
@@ -190,7 +215,9 @@ public final class Leader {
         replicaSet.applyInfo(info, shard.getTimeMs()).forEach(streams::closeStream);
         if (info.handoverTarget() != handoverTarget) {
             handoverTarget = info.handoverTarget();
-            drainDeadlineMs = shard.getTimeMs() + DRAIN_TIMEOUT_MS;
+            if (handoverTarget != PartitionInfo.NO_BROKER) {
+                drainStartMs = shard.getHandoverPacer().reserveStartMs(shard.getTimeMs());
+            }
         }
         onBrokersChanged();
         advanceHighWatermark();
@@ -208,6 +235,7 @@ public final class Leader {
         proposer.settleProposal();
         replicaSet.getReplicas().forEach(streams::closeStream);
         pendingAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        earlyAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
         pendingLogStarts.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
@@ -234,7 +262,7 @@ public final class Leader {
     }
 
     private void proposeHandover() {
-        if (isDraining() && pendingAppends.isEmpty() && !proposer.hasOpenProposal()) {
+        if (isDraining() && log.getCommittedOffset() >= drainOffset && !proposer.hasOpenProposal()) {
             proposer.propose(Action.COMPLETE_HANDOVER, replica.getInfo().isr(), List.of());
         }
     }
@@ -257,10 +285,15 @@ public final class Leader {
 
         PartitionInfo info = replica.getInfo();
         isrPolicy.proposeRemovals();
+        proposeHandover();
         if (info.isr().size() < info.replicas().size()) {
             isrPolicy.proposeAdmissions();
         }
         boolean completionPending = isrPolicy.proposeCompletions();
-        return followersBusy || completionPending || !pendingAppends.isEmpty() || !pendingLogStarts.isEmpty();
+        return followersBusy
+                || completionPending
+                || isHandoverPending()
+                || !pendingAppends.isEmpty()
+                || !pendingLogStarts.isEmpty();
     }
 }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.leader.Leader;
@@ -37,7 +38,7 @@ final class AppendQueue {
     }
 
     void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
-        if (heldAppends.isEmpty() && !mustWait(length)) {
+        if (heldAppends.isEmpty() && !mustWait(source, index, length)) {
             forward(source, index, length, timeoutMs, callback);
         } else {
             long deadlineMs = state.getShard().getTimeMs() + Math.min(timeoutMs, MAX_WAIT_MS);
@@ -52,14 +53,15 @@ final class AppendQueue {
         while (!heldAppends.isEmpty()) {
             HeldAppend append = heldAppends.element();
             int length = append.batch().length;
-            if (mustWait(length)) {
+            ByteBuf batch = Unpooled.wrappedBuffer(append.batch());
+            if (mustWait(batch, 0, length)) {
                 if (state.getShard().getTimeMs() >= append.deadlineMs()) {
                     refuseAll();
                 }
                 return;
             }
             heldAppends.remove();
-            forward(Unpooled.wrappedBuffer(append.batch()), 0, length, append.timeoutMs(), append.callback());
+            forward(batch, 0, length, append.timeoutMs(), append.callback());
         }
     }
 
@@ -80,12 +82,12 @@ final class AppendQueue {
         callback.onAppendComplete(error, -1);
     }
 
-    private boolean mustWait(int length) {
+    private boolean mustWait(ByteBuf source, int index, int length) {
         Leader leader = replica.findLeader();
         if (leader == null) {
             return replica.isLeadershipExpected();
         }
-        return leader.isDraining()
+        return (leader.isDraining() && RecordBatches.getProducerId(source, index) == RecordBatches.NO_PRODUCER_ID)
                 || !state.getStore().hasCapacity(length)
                 || state.getLog().exceedsUncommittedLimit(length);
     }

@@ -16,6 +16,7 @@ public final class ShardContext {
     private final Ticker ticker;
     private final CatchUpThrottle leaderThrottle;
     private final CatchUpThrottle followerThrottle;
+    private final HandoverPacer handoverPacer = new HandoverPacer();
     private final ArrayDeque<ReplicaState> changedReplicas = new ArrayDeque<>();
     private final CoalescedTask notification;
     private ClusterImage image = ClusterImage.EMPTY;
@@ -54,6 +55,10 @@ public final class ShardContext {
 
     public Ticker getTicker() {
         return ticker;
+    }
+
+    public HandoverPacer getHandoverPacer() {
+        return handoverPacer;
     }
 
     public CatchUpThrottle getLeaderThrottle() {

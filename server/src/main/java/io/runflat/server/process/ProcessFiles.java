@@ -20,7 +20,10 @@ import org.slf4j.LoggerFactory;
 /** Work on the files of the program itself, done once a node is serving. A failure here does not stop the node. */
 final class ProcessFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessFiles.class);
-    private static final Pattern NODE_CLASS = Pattern.compile("io/runflat/(?!bench/|cli/)[\\w/$]+\\.class");
+    private static final Pattern NODE_CLASS =
+            Pattern.compile("(io/runflat/(?!bench/|cli/)|org/apache/kafka/common/(record/|protocol/|message/("
+                    + "RequestHeader|ApiVersions|Metadata|Produce|Fetch(?!Snapshot)|OffsetForLeaderEpoch|FindCoordinator|Heartbeat"
+                    + "|OffsetCommit)))(?!.*JsonConverter)[\\w/$]+\\.class");
     private static final Pattern EXTRACTED_LIBRARY = Pattern.compile("(snappy-|liblz4-java-)[\\w.-]+\\.so");
     private static final Path MEMORY_MAP = Path.of("/proc/self/maps");
     private static final long READ_INTERVAL_MS = 30_000;
@@ -32,6 +35,7 @@ final class ProcessFiles {
         loop.execute(() -> {
             try {
                 if (Files.exists(MEMORY_MAP)) {
+                    ThreadPriorities.lowerBackgroundPriorities();
                     List<Path> mappedFiles = listMappedFiles();
                     ResidentFiles residentFiles = new ResidentFiles();
                     residentFiles.lockFiles(Stream.concat(mappedFiles.stream(), listJars().stream())
@@ -41,7 +45,7 @@ final class ProcessFiles {
                     deleteExtractedLibraries(mappedFiles);
                 }
                 preloadClasses();
-            } catch (IOException | URISyntaxException | ClassNotFoundException e) {
+            } catch (IOException | URISyntaxException | ClassNotFoundException | LinkageError e) {
                 LOG.warn("Cannot prepare the program's files for a disk stall: {}", e.toString());
             }
         });
@@ -68,14 +72,19 @@ final class ProcessFiles {
         return jars;
     }
 
-    /** Saves an event loop the time to parse Runflat's own classes when it first handles a failure. */
-    private static void preloadClasses() throws IOException, ClassNotFoundException {
+    /**
+     * Saves an event loop the time to parse and verify classes at its first failure or its first client. Reflection links a
+     * class without initializing it.
+     */
+    private static void preloadClasses() throws IOException, URISyntaxException, ClassNotFoundException {
         ClassLoader loader = ProcessFiles.class.getClassLoader();
-        for (URL url : Collections.list(loader.getResources("io/runflat/"))) {
-            if (url.openConnection() instanceof JarURLConnection jar) {
-                for (JarEntry entry : Collections.list(jar.getJarFile().entries())) {
+        for (Path path : listJars()) {
+            try (JarFile jar = new JarFile(path.toFile())) {
+                for (JarEntry entry : Collections.list(jar.entries())) {
                     if (NODE_CLASS.matcher(entry.getName()).matches()) {
-                        loader.loadClass(entry.getName().replace(".class", "").replace('/', '.'));
+                        var _ = loader.loadClass(
+                                        entry.getName().replace(".class", "").replace('/', '.'))
+                                .getDeclaredConstructors();
                     }
                 }
             }
