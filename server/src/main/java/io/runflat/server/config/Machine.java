@@ -1,18 +1,20 @@
 package io.runflat.server.config;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The resources from which defaults are derived. */
-public record Machine(int coreCount, long memoryBytes) {
+public record Machine(int coreCount, long memoryBytes, long maxOpenFileCount) {
     /** Follows container limits, CPU affinity, {@code -XX:ActiveProcessorCount} and {@code -XX:MaxRAM}. */
     public static Machine detectMachine() {
         long memoryBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
         long maxRamBytes = readVmOption("MaxRAM");
         return new Machine(
                 Runtime.getRuntime().availableProcessors(),
-                maxRamBytes > 0 ? Math.min(memoryBytes, maxRamBytes) : memoryBytes);
+                maxRamBytes > 0 ? Math.min(memoryBytes, maxRamBytes) : memoryBytes,
+ ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix ? unix.getMaxFileDescriptorCount() : Long.MAX_VALUE);
     }
 
     /** Returns 0 if this JVM has no such option. */

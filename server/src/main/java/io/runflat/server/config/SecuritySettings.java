@@ -164,8 +164,7 @@ final class SecuritySettings {
             "max.connections",
             BROKER,
             createIntRange(0, MAX_VALUE),
-            LIMITS.maxConnectionCount(),
-            "Further client connections are closed at once. Connections between nodes do not count.");
+            null, "Further client connections are closed at once. Connections between nodes do not count. Default: three quarters of the limit of open files.");
     static final Setting<Integer> MAX_CONNECTIONS_PER_IP = define(
             "max.connections.per.ip",
             BROKER,

@@ -42,7 +42,7 @@ class ConfigurationDocumentTest {
         for (String example : examples) {
             Path file = Files.writeString(directory.resolve("example.properties"), example);
             assertThatCode(() -> NodeConfig.parseEntries(
-                            PropertiesFile.readEntries(file, _ -> {}), new Machine(2, 8L << 30), _ -> {}))
+                            PropertiesFile.readEntries(file, _ -> {}), new Machine(2, 8L << 30, 4_096), _ -> {}))
                     .doesNotThrowAnyException();
         }
     }

@@ -117,7 +117,7 @@ class NodeConfigTest {
 
     @Test
     void reportsAllProblemsAtOnce() {
-        assertThatThrownBy(() -> NodeConfig.parseEntries(Map.of("node.id", "x"), new Machine(2, GIB), warnings::add))
+        assertThatThrownBy(() -> NodeConfig.parseEntries(Map.of("node.id", "x"), new Machine(2, GIB, 4_096), warnings::add))
                 .hasMessageContainingAll("Invalid node.id=x", "Missing process.roles", "Missing log.dirs");
     }
 
@@ -140,6 +140,6 @@ class NodeConfigTest {
             String[] keyAndValue = entry.split("=", 2);
             entries.put(keyAndValue[0], keyAndValue[1]);
         }
-        return NodeConfig.parseEntries(entries, new Machine(2, 8 * GIB), warnings::add);
+        return NodeConfig.parseEntries(entries, new Machine(2, 8 * GIB, 4_096), warnings::add);
     }
 }

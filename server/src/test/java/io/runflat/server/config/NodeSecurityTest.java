@@ -70,6 +70,11 @@ class NodeSecurityTest {
     }
 
     @Test
+ void leavesFileDescriptorsForTheDataDirectoriesByDefault() throws Exception {
+   assertThat(parseConfig("listeners=PLAINTEXT://:1").getSecurity().getClientConfig().limits().maxConnectionCount()).isEqualTo(3_072);
+ }
+
+ @Test
     void configurationOfTheFrontEndDoesNotPrintSecrets() throws Exception {
         NodeConfig config = parseConfig(TLS
                 + "sasl.bootstrap.user=admin&sasl.bootstrap.password=s3cret&listener.name.a.ssl.key.password=s3cret");
@@ -92,6 +97,6 @@ class NodeSecurityTest {
             String[] keyAndValue = entry.split("=", 2);
             entries.put(keyAndValue[0], keyAndValue[1]);
         }
-        return NodeConfig.parseEntries(entries, new Machine(2, 8L << 30), warnings::add);
+        return NodeConfig.parseEntries(entries, new Machine(2, 8L << 30, 4_096), warnings::add);
     }
 }

@@ -16,10 +16,17 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A listening socket that spreads its connections over event loops, round robin. */
+/**
+ * A listening socket that spreads its connections over event loops, round robin.
+ *
+ * <p>Each loop gets at most 1,000 new connections per second, and the rest wait in the kernel's backlog. Thousands in
+ * one turn of a loop would delay every step of the established connections by the first requests of all the new ones.
+ */
 public final class SocketListener implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
     private static final long ACCEPT_BACKOFF_MS = 1_000;
+ private static final int MAX_CONNECTIONS_PER_LOOP_AND_WINDOW = 4;
+ private static final long ACCEPT_WINDOW_MS = 4;
 
     private final Channel serverChannel;
 
@@ -79,6 +86,8 @@ public final class SocketListener implements AutoCloseable {
         private final List<NettyEventLoop> connectionLoops;
         private final ChannelInitializer<Channel> channelInitializer;
         private int nextLoopIndex;
+ private int windowConnectionCount;
+ private boolean backingOff;
 
         Acceptor(
                 NettyEventLoop acceptorLoop,
@@ -104,7 +113,16 @@ public final class SocketListener implements AutoCloseable {
             NettyEventLoop loop = connectionLoops.get(nextLoopIndex);
             nextLoopIndex = (nextLoopIndex + 1) % connectionLoops.size();
             loop.getNettyLoop().register(channel).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        }
+ if (windowConnectionCount++ == 0) {
+   acceptorLoop.scheduleMs(ACCEPT_WINDOW_MS, () -> { windowConnectionCount = 0; updateAutoRead(context); });
+ }
+ updateAutoRead(context);
+ }
+
+ private void updateAutoRead(ChannelHandlerContext context) {
+   int maxConnectionCount = MAX_CONNECTIONS_PER_LOOP_AND_WINDOW * connectionLoops.size();
+   context.channel().config().setAutoRead(!backingOff && windowConnectionCount < maxConnectionCount);
+ }
 
         /** Accepting fails at the file descriptor limit, and the socket stays readable, so a retry would spin. */
         @Override
@@ -113,9 +131,7 @@ public final class SocketListener implements AutoCloseable {
                     "Cannot accept connections on {}; check the limit of open files (ulimit -n): {}",
                     context.channel().localAddress(),
                     error.toString());
-            context.channel().config().setAutoRead(false);
-            acceptorLoop.scheduleMs(
-                    ACCEPT_BACKOFF_MS, () -> context.channel().config().setAutoRead(true));
+            backingOff = true; updateAutoRead(context); acceptorLoop.scheduleMs(ACCEPT_BACKOFF_MS, () -> { backingOff = false; updateAutoRead(context); });
         }
     }
 }
