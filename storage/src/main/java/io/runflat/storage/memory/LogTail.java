@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * that ends above the flushed offset.
  */
 public final class LogTail {
-    private final ShardMemory memory;
+    private static final int MIN_CHUNKS_PER_FLUSH = 3;
+private final ShardMemory memory;
 
     /** Elements below {@code firstIndex} were evicted. */
     private final List<TailChunk> chunks = new ArrayList<>();
@@ -26,6 +27,7 @@ public final class LogTail {
     private long flushedPosition;
     private long committedPosition;
     private long endPosition;
+ private long lastFlushBytes;
 
     public LogTail(ShardMemory memory, long offset) {
         this.memory = memory;
@@ -72,10 +74,13 @@ public final class LogTail {
         return target;
     }
 
-    /** Chunks grow with the unflushed data, so their unused space stays a fraction of it at any append rate. */
+    /**
+ * Chunks grow with the unflushed data, so their unused space stays a fraction of it at any append rate. They start at a
+ * fraction of the last flush, because thousands of logs that start from one batch per chunk lengthen GC pauses.
+ */
     private int chooseChunkBytes(int batchBytes) {
         StorageConfig.Memory config = memory.getBudget().getConfig();
-        long proportionalBytes = Long.highestOneBit((endPosition - flushedPosition) / 2);
+        long proportionalBytes = Long.highestOneBit(Math.max((endPosition - flushedPosition) / 2, lastFlushBytes / MIN_CHUNKS_PER_FLUSH));
         int chunkBytes = Math.clamp(proportionalBytes, config.minChunkBytes(), config.maxChunkBytes());
         return batchBytes > chunkBytes / 4 ? batchBytes : chunkBytes;
     }
@@ -103,7 +108,7 @@ public final class LogTail {
         if (offset == endOffset) {
             writableChunk = null;
         }
-        memory.addFlushableBytes(flushedPosition - position);
+        lastFlushBytes = position - flushedPosition; memory.addFlushableBytes(-lastFlushBytes);
         flushedPosition = position;
         flushedOffset = offset;
     }
