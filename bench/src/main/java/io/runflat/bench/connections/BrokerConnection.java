@@ -83,8 +83,8 @@ final class BrokerConnection {
     private DataInputStream openSocket() throws IOException {
         socket = new Socket();
         socket.setTcpNoDelay(true);
- // Closing resets the connection, as a failed proxy would, and leaves no local port in TIME_WAIT.
- socket.setSoLinger(true, 0);
+        // Closing resets the connection, as a failed proxy would, and leaves no local port in TIME_WAIT.
+        socket.setSoLinger(true, 0);
         socket.setSoTimeout((int) timeout.toMillis());
         socket.connect(address, (int) timeout.toMillis());
         DataInputStream opened =

@@ -1,8 +1,8 @@
 package io.runflat.server.config;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The resources from which defaults are derived. */
@@ -14,7 +14,9 @@ public record Machine(int coreCount, long memoryBytes, long maxOpenFileCount) {
         return new Machine(
                 Runtime.getRuntime().availableProcessors(),
                 maxRamBytes > 0 ? Math.min(memoryBytes, maxRamBytes) : memoryBytes,
- ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix ? unix.getMaxFileDescriptorCount() : Long.MAX_VALUE);
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                        ? unix.getMaxFileDescriptorCount()
+                        : Long.MAX_VALUE);
     }
 
     /** Returns 0 if this JVM has no such option. */

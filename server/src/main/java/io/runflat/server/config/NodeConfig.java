@@ -39,8 +39,9 @@ public final class NodeConfig {
         }
         listeners = getRole() == Role.BROKER ? validateBroker(machine) : validateController();
         // A data directory fails if it cannot open a file, so clients must not take every descriptor.
- values.deriveDefault(SecuritySettings.MAX_CONNECTIONS, Math.clamp(machine.maxOpenFileCount() / 4 * 3, 1, Integer.MAX_VALUE));
- security = new NodeSecurity(values, listeners, getRole(), warningHandler);
+        values.deriveDefault(
+                SecuritySettings.MAX_CONNECTIONS, Math.clamp(machine.maxOpenFileCount() / 4 * 3, 1, Integer.MAX_VALUE));
+        security = new NodeSecurity(values, listeners, getRole(), warningHandler);
         int metricsPort = findMetricsEndpoint().map(Endpoint::port).orElse(-1);
         if (listeners.bound().values().stream().anyMatch(endpoint -> endpoint.port() == metricsPort)) {
             throw values.createConflict(Settings.METRICS_LISTENER, "port " + metricsPort + " is also in listeners");

@@ -164,7 +164,8 @@ final class SecuritySettings {
             "max.connections",
             BROKER,
             createIntRange(0, MAX_VALUE),
-            null, "Further client connections are closed at once. Connections between nodes do not count. Default: three quarters of the limit of open files.");
+            null,
+            "Further client connections are closed at once. Connections between nodes do not count. Default: three quarters of the limit of open files.");
     static final Setting<Integer> MAX_CONNECTIONS_PER_IP = define(
             "max.connections.per.ip",
             BROKER,

@@ -117,7 +117,8 @@ class NodeConfigTest {
 
     @Test
     void reportsAllProblemsAtOnce() {
-        assertThatThrownBy(() -> NodeConfig.parseEntries(Map.of("node.id", "x"), new Machine(2, GIB, 4_096), warnings::add))
+        assertThatThrownBy(() ->
+                        NodeConfig.parseEntries(Map.of("node.id", "x"), new Machine(2, GIB, 4_096), warnings::add))
                 .hasMessageContainingAll("Invalid node.id=x", "Missing process.roles", "Missing log.dirs");
     }
 

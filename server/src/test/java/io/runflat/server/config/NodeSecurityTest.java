@@ -70,11 +70,16 @@ class NodeSecurityTest {
     }
 
     @Test
- void leavesFileDescriptorsForTheDataDirectoriesByDefault() throws Exception {
-   assertThat(parseConfig("listeners=PLAINTEXT://:1").getSecurity().getClientConfig().limits().maxConnectionCount()).isEqualTo(3_072);
- }
+    void leavesFileDescriptorsForTheDataDirectoriesByDefault() throws Exception {
+        assertThat(parseConfig("listeners=PLAINTEXT://:1")
+                        .getSecurity()
+                        .getClientConfig()
+                        .limits()
+                        .maxConnectionCount())
+                .isEqualTo(3_072);
+    }
 
- @Test
+    @Test
     void configurationOfTheFrontEndDoesNotPrintSecrets() throws Exception {
         NodeConfig config = parseConfig(TLS
                 + "sasl.bootstrap.user=admin&sasl.bootstrap.password=s3cret&listener.name.a.ssl.key.password=s3cret");

@@ -18,7 +18,10 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one checkpoint at a time: notes the WAL cursor, writes the images of all shards, syncs the segments, commits the
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * background loop.
  */
 public final class Checkpointer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+    private static final int MAX_SYNCS_PER_TASK = 32;
+
     private final DirectoryServices services;
     private final DirectoryContext context;
     private final BackgroundQueue background;
@@ -77,6 +83,9 @@ public final class Checkpointer {
     private final class Attempt implements ImageCollector.ImageSink {
         private final WalCursor replayStart;
         private final CheckpointWriter writer;
+        private final long startMs = context.clock().getMonotonicMs();
+        private long syncStartMs;
+        private int fileCount;
         private int completedShardCount;
         private boolean aborted;
 
@@ -103,21 +112,26 @@ public final class Checkpointer {
         public void completeShard() {
             background.submitTask(0, () -> {
                 if (++completedShardCount == stores.size()) {
-                    syncNextSegment(services.segmentFiles().getUnsyncedFiles().iterator());
+                    List<Path> files = services.segmentFiles().getUnsyncedFiles();
+                    fileCount = files.size();
+                    syncStartMs = context.clock().getMonotonicMs();
+                    syncNextSegments(files.stream()
+                            .gather(Gatherers.<Path>windowFixed(MAX_SYNCS_PER_TASK))
+                            .iterator());
                 }
             });
         }
 
-        /** Queues one sync at a time, so that flushes continue between them. */
-        private void syncNextSegment(Iterator<Path> remaining) {
+        /** Queues one group at a time, so that flushes continue between the groups but cannot starve the checkpoint. */
+        private void syncNextSegments(Iterator<List<Path>> remaining) {
             if (aborted || !remaining.hasNext()) {
                 background.submitPacedTask(this::finishAttempt);
                 return;
             }
-            Path path = remaining.next();
+            List<Path> paths = remaining.next();
             background.submitPacedTask(() -> {
-                services.segmentFiles().syncFile(path);
-                syncNextSegment(remaining);
+                services.segmentFiles().syncFiles(paths);
+                syncNextSegments(remaining);
             });
         }
 
@@ -132,6 +146,12 @@ public final class Checkpointer {
                     sharedFiles.setRange(range);
                     CodeProbes.recordHit("storage.checkpoint");
                     lastSizeBytes = writer.getSizeBytes();
+                    LOGGER.debug(
+                            "A checkpoint of {} bytes took {} ms for flushes and images, and {} ms to sync {} segments",
+                            lastSizeBytes,
+                            syncStartMs - startMs,
+                            context.clock().getMonotonicMs() - syncStartMs,
+                            fileCount);
                     requested = false;
                     services.walFiles().releaseFilesBefore(replayStart);
                 }

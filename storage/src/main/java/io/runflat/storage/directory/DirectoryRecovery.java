@@ -192,9 +192,7 @@ public final class DirectoryRecovery {
     }
 
     private void writeCheckpoint(Identity identity, WalRecovery wal) throws IOException {
-        for (Path path : segmentFiles.getUnsyncedFiles()) {
-            segmentFiles.syncFile(path);
-        }
+        segmentFiles.syncFiles(segmentFiles.getUnsyncedFiles());
         segmentFiles.syncDirectory();
         int endIndex = identity.sharedEndIndex();
         SharedFileRange range = new SharedFileRange(Math.min(listSharedIndexes().getMin(), endIndex), endIndex);

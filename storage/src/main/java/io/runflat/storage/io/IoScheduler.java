@@ -99,8 +99,9 @@ public final class IoScheduler {
         delayNextWrite(Math.max(sizeBytes, OPERATION_COST));
     }
 
-    public synchronized void recordSync() {
-        delayNextWrite(OPERATIONS_PER_SYNC * OPERATION_COST);
+    /** The first of consecutive syncs commits the file system's journal, and each further one only flushes the cache. */
+    public synchronized void recordSyncs(int fileCount) {
+        delayNextWrite((OPERATIONS_PER_SYNC + fileCount - 1) * OPERATION_COST);
     }
 
     private void delayNextWrite(int cost) {

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * checkpoint, or by age. Owned by the shard's event loop.
  */
 final class SegmentFlusher {
-    private static final int MAX_RUNNING_FLUSHES = 4;
+    /** A completion waits for a turn of the shard's loop, so small flushes need a deep queue to keep the disk busy. */
+    private static final int MAX_RUNNING_FLUSHES = 32;
+
+    private static final int MAX_RUNNING_FULL_RUNS = 4;
     private static final long NOT_WAITING = Long.MIN_VALUE;
 
     /** The flusher's state for one log, which has at most one flush queued or running. */
@@ -40,6 +43,7 @@ final class SegmentFlusher {
     private final StorageConfig config;
     private final Queue<WalBackedLog> queuedLogs = new ArrayDeque<>();
     private int runningCount;
+    private long runningBytes;
 
     SegmentFlusher(ShardLogStore store, StorageConfig config) {
         this.store = store;
@@ -107,7 +111,8 @@ final class SegmentFlusher {
     }
 
     private void startQueuedFlushes() {
-        while (runningCount < MAX_RUNNING_FLUSHES && !queuedLogs.isEmpty()) {
+        long maxBytes = (long) MAX_RUNNING_FULL_RUNS * config.segments().flushRunBytes();
+        while (runningCount < MAX_RUNNING_FLUSHES && runningBytes < maxBytes && !queuedLogs.isEmpty()) {
             WalBackedLog log = queuedLogs.remove();
             if (log.isClosed() || log.state.tail.getFlushableBytes() == 0) {
                 log.flushProgress.requested = false;
@@ -132,13 +137,16 @@ final class SegmentFlusher {
         List<BatchRun> runs = tail.pinUnflushedRuns(limitOffset, maxBytes);
         boolean takesAll = runs.getLast().endOffset() == limitOffset;
         int generation = log.getGeneration();
+        long sizeBytes = runs.stream().mapToLong(BatchRun::length).sum();
         runningCount++;
+        runningBytes += sizeBytes;
         log.flushProgress.running = true;
         log.flushProgress.waitingSinceMs = NOT_WAITING;
         store.services.context().background().submitPacedTask(() -> {
             Segment written = store.services.segmentWriter().appendRuns(target, runs, locations);
             store.loop.execute(() -> {
                 store.memory.unpinRuns(runs);
+                runningBytes -= sizeBytes;
                 completeFlush(log, generation, written, takesAll);
             });
         });

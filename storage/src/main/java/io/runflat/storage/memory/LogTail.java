@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogTail {
     private static final int MIN_CHUNKS_PER_FLUSH = 3;
-private final ShardMemory memory;
+    private final ShardMemory memory;
 
     /** Elements below {@code firstIndex} were evicted. */
     private final List<TailChunk> chunks = new ArrayList<>();
@@ -27,7 +27,7 @@ private final ShardMemory memory;
     private long flushedPosition;
     private long committedPosition;
     private long endPosition;
- private long lastFlushBytes;
+    private long lastFlushBytes;
 
     public LogTail(ShardMemory memory, long offset) {
         this.memory = memory;
@@ -75,12 +75,13 @@ private final ShardMemory memory;
     }
 
     /**
- * Chunks grow with the unflushed data, so their unused space stays a fraction of it at any append rate. They start at a
- * fraction of the last flush, because thousands of logs that start from one batch per chunk lengthen GC pauses.
- */
+     * Chunks grow with the unflushed data, so their unused space stays a fraction of it at any append rate. They start at a
+     * fraction of the last flush, because thousands of logs that start from one batch per chunk lengthen GC pauses.
+     */
     private int chooseChunkBytes(int batchBytes) {
         StorageConfig.Memory config = memory.getBudget().getConfig();
-        long proportionalBytes = Long.highestOneBit(Math.max((endPosition - flushedPosition) / 2, lastFlushBytes / MIN_CHUNKS_PER_FLUSH));
+        long proportionalBytes = Long.highestOneBit(
+                Math.max((endPosition - flushedPosition) / 2, lastFlushBytes / MIN_CHUNKS_PER_FLUSH));
         int chunkBytes = Math.clamp(proportionalBytes, config.minChunkBytes(), config.maxChunkBytes());
         return batchBytes > chunkBytes / 4 ? batchBytes : chunkBytes;
     }
@@ -108,7 +109,8 @@ private final ShardMemory memory;
         if (offset == endOffset) {
             writableChunk = null;
         }
-        lastFlushBytes = position - flushedPosition; memory.addFlushableBytes(-lastFlushBytes);
+        lastFlushBytes = position - flushedPosition;
+        memory.addFlushableBytes(-lastFlushBytes);
         flushedPosition = position;
         flushedOffset = offset;
     }

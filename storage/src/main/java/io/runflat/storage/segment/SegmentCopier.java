@@ -104,7 +104,7 @@ public final class SegmentCopier {
         try (FileHandle file = fileSystem.openFile(temporaryPath, OpenMode.DIRECT_WRITE)) {
             file.sync();
         }
-        context.scheduler().recordSync();
+        context.scheduler().recordSyncs(1);
         fileSystem.renameFile(temporaryPath, SegmentFiles.getPath(context, segment, Segment.COPY_SUFFIX));
         files.syncDirectory();
         CodeProbes.recordHit("storage.segment_copied");

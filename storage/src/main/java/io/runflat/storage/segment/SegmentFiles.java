@@ -88,16 +88,19 @@ public final class SegmentFiles {
         return List.copyOf(unsyncedFiles);
     }
 
-    /** Does nothing for a file that was deleted meanwhile. */
-    public void syncFile(Path path) throws IOException {
-        if (unsyncedFiles.remove(path)) {
-            try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
-                file.sync();
-            } catch (DiskFullException e) {
-                throw new IOException("Sync of " + path + " failed, and a retry could hide lost data", e);
+    /** Skips a file that was deleted meanwhile. */
+    public void syncFiles(List<Path> paths) throws IOException {
+        for (Path path : paths) {
+            if (unsyncedFiles.remove(path)) {
+                try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
+                    file.sync();
+                } catch (DiskFullException e) {
+                    throw new IOException("Sync of " + path + " failed, and a retry could hide lost data", e);
+                }
+                context.background().getLoop().recordProgress();
             }
-            context.scheduler().recordSync();
         }
+        context.scheduler().recordSyncs(paths.size());
     }
 
     public void syncDirectory() throws IOException {

@@ -72,7 +72,7 @@ public final class SegmentWriter {
             throws IOException {
         ByteBuf batches = patch.batches();
         if (new SegmentRepair(context, this, readBuffer, segment, epochs, patch).repairRanges()) {
-            files.syncFile(SegmentFiles.getDataPath(context, segment));
+            files.syncFiles(List.of(SegmentFiles.getDataPath(context, segment)));
             files.syncDirectory();
         }
         long endOffset = 0;

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class SocketListener implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
     private static final long ACCEPT_BACKOFF_MS = 1_000;
- private static final int MAX_CONNECTIONS_PER_LOOP_AND_WINDOW = 4;
- private static final long ACCEPT_WINDOW_MS = 4;
+    private static final int MAX_CONNECTIONS_PER_LOOP_AND_WINDOW = 4;
+    private static final long ACCEPT_WINDOW_MS = 4;
 
     private final Channel serverChannel;
 
@@ -86,8 +86,8 @@ public final class SocketListener implements AutoCloseable {
         private final List<NettyEventLoop> connectionLoops;
         private final ChannelInitializer<Channel> channelInitializer;
         private int nextLoopIndex;
- private int windowConnectionCount;
- private boolean backingOff;
+        private int windowConnectionCount;
+        private boolean backingOff;
 
         Acceptor(
                 NettyEventLoop acceptorLoop,
@@ -113,16 +113,19 @@ public final class SocketListener implements AutoCloseable {
             NettyEventLoop loop = connectionLoops.get(nextLoopIndex);
             nextLoopIndex = (nextLoopIndex + 1) % connectionLoops.size();
             loop.getNettyLoop().register(channel).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
- if (windowConnectionCount++ == 0) {
-   acceptorLoop.scheduleMs(ACCEPT_WINDOW_MS, () -> { windowConnectionCount = 0; updateAutoRead(context); });
- }
- updateAutoRead(context);
- }
+            if (windowConnectionCount++ == 0) {
+                acceptorLoop.scheduleMs(ACCEPT_WINDOW_MS, () -> {
+                    windowConnectionCount = 0;
+                    updateAutoRead(context);
+                });
+            }
+            updateAutoRead(context);
+        }
 
- private void updateAutoRead(ChannelHandlerContext context) {
-   int maxConnectionCount = MAX_CONNECTIONS_PER_LOOP_AND_WINDOW * connectionLoops.size();
-   context.channel().config().setAutoRead(!backingOff && windowConnectionCount < maxConnectionCount);
- }
+        private void updateAutoRead(ChannelHandlerContext context) {
+            int maxConnectionCount = MAX_CONNECTIONS_PER_LOOP_AND_WINDOW * connectionLoops.size();
+            context.channel().config().setAutoRead(!backingOff && windowConnectionCount < maxConnectionCount);
+        }
 
         /** Accepting fails at the file descriptor limit, and the socket stays readable, so a retry would spin. */
         @Override
@@ -131,7 +134,12 @@ public final class SocketListener implements AutoCloseable {
                     "Cannot accept connections on {}; check the limit of open files (ulimit -n): {}",
                     context.channel().localAddress(),
                     error.toString());
-            backingOff = true; updateAutoRead(context); acceptorLoop.scheduleMs(ACCEPT_BACKOFF_MS, () -> { backingOff = false; updateAutoRead(context); });
+            backingOff = true;
+            updateAutoRead(context);
+            acceptorLoop.scheduleMs(ACCEPT_BACKOFF_MS, () -> {
+                backingOff = false;
+                updateAutoRead(context);
+            });
         }
     }
 }

@@ -6,9 +6,9 @@ import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.Endpoint;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -41,7 +41,8 @@ class SocketListenerTest {
             remainingConnections.await();
 
             // The first window's four connections do not wait.
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(CONNECTION_COUNT - 4));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .isGreaterThanOrEqualTo(Duration.ofMillis(CONNECTION_COUNT - 4));
         } finally {
             for (Socket socket : sockets) {
                 socket.close();
