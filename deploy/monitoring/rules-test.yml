@@ -107,8 +107,8 @@ tests:
   - name: RunflatIsrFlapping
     interval: 1m
     input_series:
-      - {series: 'runflat_isr_changes_total{job="healthy",change="shrink"}', values: '0x24 300x16'}
-      - {series: 'runflat_isr_changes_total{job="faulty",change="shrink"}', values: '0+30x40'}
+      - {series: 'runflat_isr_shrink_proposals_total{job="healthy",instance="b1"}', values: '0x24 300x16'}
+      - {series: 'runflat_isr_shrink_proposals_total{job="faulty",instance="b1"}', values: '0+30x40'}
     promql_expr_test:
       - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatIsrFlapping", alertstate="firing"})
         eval_time: 30m

@@ -78,11 +78,11 @@ groups:
           description: "Find it with `runflat cluster status`, and restart no other broker."
 
       - alert: RunflatIsrFlapping
-        expr: sum by (job) (rate(runflat_isr_changes_total{change="shrink"}[5m])) > 0.1
+        expr: sum by (job) (rate(runflat_isr_shrink_proposals_total[5m])) > 0.1
         for: 20m
         labels: {severity: warning}
         annotations:
-          summary: "Replicas keep leaving the ISR."
+          summary: "Followers keep falling out of the ISR."
           description: "Look for an overloaded broker in the event loop delay and the disk latency."
 
       - alert: RunflatForcedElection

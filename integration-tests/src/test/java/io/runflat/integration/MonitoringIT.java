@@ -167,7 +167,7 @@ class MonitoringIT {
         waitUntilSum("runflat_scrape_incomplete", "series_limit", sum -> sum > 0);
         for (MonitoringClient node : NODES.values()) {
             assertThat(node.listSamples())
-                    .filteredOn(line -> line.startsWith("runflat_group"))
+                    .filteredOn(line -> line.startsWith("runflat_group_committed_offset"))
                     .hasSizeLessThanOrEqualTo(MAX_SERIES_COUNT);
         }
         try (Admin admin = clients.createAdmin()) {

@@ -39,6 +39,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         config.getDirectories().forEach(path -> collectDirectoryMetrics(scrape, path));
         ClusterImage image = node.getLifecycle().getImage();
         scrape.addValue(Metric.METADATA_VERSION, image.version());
+        scrape.addValue(Metric.GROUP_MEMORY_BYTES, node.getGroupCoordinators().getMemoryBytes());
         scrape.addFlag(
                 Metric.CONTROLLER_CONNECTED, node.getLifecycle().getActiveControllerId() != MetadataLog.NO_LEADER);
         scrape.addCounts(

@@ -42,6 +42,7 @@ record EventCounters(Role role) implements MetricSource {
             new NamedEvent("storage.segment_missing_at_start", Metric.STORAGE_DAMAGE_TOTAL, "segment_missing_at_start"),
             new NamedEvent("storage.scrub_pass", Metric.SCRUB_PASSES_TOTAL),
             new NamedEvent("replication.range_lost", Metric.LOST_RANGES_TOTAL),
+            new NamedEvent("replication.isr_shrink_proposed", Metric.ISR_SHRINK_PROPOSALS_TOTAL),
             new NamedEvent("replication.range_repaired", Metric.REPAIRED_RANGES_TOTAL));
 
     @Override

@@ -75,6 +75,9 @@ enum Metric {
     LOST_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that no replica could supply."),
     SCRUB_PASSES_TOTAL(BROKER, COUNTER, "Completed passes of the checksum scrub over a shard's logs in one directory."),
     DIRECTORY_DAMAGED_REPLICAS(BROKER, GAUGE, "Replicas with damage that is not repaired.", "directory"),
+    ISR_SHRINK_PROPOSALS_TOTAL(
+            BROKER, COUNTER, "Proposals of this broker's leaders to remove a lagging or disconnected follower."),
+    GROUP_MEMORY_BYTES(BROKER, GAUGE, "Estimated heap of the consumer groups, which `group.memory.bytes` limits."),
     CONTROLLER_CONNECTED(BROKER, GAUGE, "1 if the broker knows the active controller."),
     REPLICAS(
             BROKER,

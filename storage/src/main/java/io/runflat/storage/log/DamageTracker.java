@@ -201,7 +201,7 @@ final class DamageTracker implements LogDamage {
         // A missing segment has thousands of ranges.
         LOGGER.atLevel(isFirst ? Level.WARN : Level.DEBUG)
                 .log(
-                        "Partition {} has corrupt or missing segment data at {}",
+                        "Partition {} has corrupt or missing segment data at {}. It is repaired from other replicas; replace the disk if this recurs",
                         log.getPartitionId(),
                         new OffsetRange(startOffset, endOffset));
         nextRecheckMs = store.getTickTimeMs() + RECHECK_INTERVAL_MS;
