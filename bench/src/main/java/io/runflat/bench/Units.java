@@ -2,6 +2,7 @@ package io.runflat.bench;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -71,5 +72,13 @@ public final class Units {
             throw new TypeConversionException("'" + text + "' is too large");
         }
         return Math.round(quantity);
+    }
+
+    public static String formatMillis(double millis) {
+        return String.format(Locale.ROOT, millis < 100 ? "%.1f" : "%,.0f", millis);
+    }
+
+    public static String formatCount(double count) {
+        return String.format(Locale.ROOT, "%,.0f", count);
     }
 }

@@ -2,6 +2,20 @@ package io.runflat.controller;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
+import io.runflat.controller.admin.BrokerConfigControl;
+import io.runflat.controller.admin.SecurityControl;
+import io.runflat.controller.admin.TopicConfigControl;
+import io.runflat.controller.admin.TopicControl;
+import io.runflat.controller.admin.TopicTombstones;
+import io.runflat.controller.broker.BrokerControl;
+import io.runflat.controller.broker.BrokerProber;
+import io.runflat.controller.broker.BrokerRegistrations;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.partition.IsrProposals;
+import io.runflat.controller.partition.PartitionControl;
+import io.runflat.controller.partition.PreferredElections;
+import io.runflat.controller.partition.Reassignments;
+import io.runflat.controller.partition.RecoveryElections;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterCredentialsRequest;
@@ -23,6 +37,9 @@ import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.controller.service.Responder;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.controller.validation.RefusalException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
@@ -73,12 +90,22 @@ final class ActiveController {
         this.writer = writer;
         this.state = writer.getState();
         this.partitions = new PartitionControl(writer);
-        this.brokers = new BrokerControl(config, writer, partitions, new BrokerProber(transport, loop));
+        this.brokers = new BrokerControl(
+                config.sessionTimeoutMs(),
+                config.witnessIntervalMs(),
+                writer,
+                partitions,
+                new BrokerProber(transport, loop));
         this.responses = new PendingResponses(writer, brokers::getLowestAppliedVersion);
         this.registrations = new BrokerRegistrations(writer, brokers, partitions);
         this.proposals = new IsrProposals(state, partitions);
         this.recoveries = new RecoveryElections(config.recoveryWaitMs(), state, partitions);
-        this.preferredElections = new PreferredElections(config, state, brokers, partitions);
+        this.preferredElections = new PreferredElections(
+                config.autoLeaderRebalance(),
+                config.leaderRebalanceIntervalMs(),
+                state,
+                brokers::getLiveMs,
+                partitions);
         this.reassignments = new Reassignments(state, partitions);
         this.tombstones = new TopicTombstones(writer, brokers);
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);

@@ -1,6 +1,7 @@
 package io.runflat.controller;
 
 import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.service.Responder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

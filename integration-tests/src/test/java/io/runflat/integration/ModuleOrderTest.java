@@ -1,6 +1,7 @@
 package io.runflat.integration;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -37,6 +38,11 @@ class ModuleOrderTest {
                     .resideInAnyPackage(toPackages(MODULES.subList(0, index)))
                     .check(PRODUCT);
         }
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("io.runflat.(**)").should().beFreeOfCycles().check(PRODUCT);
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.runflat.kafka.admin.ScramCredentialApis;
 import io.runflat.kafka.admin.TopicApis;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.fetch.FetchApi;
 import io.runflat.kafka.metadata.ApiVersionsApi;
 import io.runflat.kafka.metadata.MetadataApis;

@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.ResourcePattern;
 import io.runflat.metadata.security.ResourceType;
 import io.runflat.metadata.security.SecurityImage;
-import io.runflat.metadata.security.SecurityState;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;

@@ -6,11 +6,11 @@ import static io.runflat.kafka.TestRequests.createPosition;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.QuotaKey.Match;
 import io.runflat.metadata.security.QuotaKey.Selector;
-import io.runflat.metadata.security.SecurityState;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.kafka.security.ScramKeys;
 import io.runflat.kafka.security.SecurityConfig;
+import io.runflat.metadata.SecurityState;
 import io.runflat.metadata.security.ScramCredential;
 import io.runflat.metadata.security.ScramMechanism;
-import io.runflat.metadata.security.SecurityState;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.List;

@@ -13,6 +13,7 @@ import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.kafka.api.ApiFamily;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.network.RequestHeap;

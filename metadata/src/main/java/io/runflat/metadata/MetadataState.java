@@ -2,7 +2,6 @@ package io.runflat.metadata;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.metadata.security.SecurityState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.directory.DataDirectories;
 import io.runflat.storage.file.LocalFileSystem;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.runflat.storage;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.buffer.ByteBufAllocator;
+import io.runflat.storage.directory.DataDirectories;
 import io.runflat.storage.file.LocalFileSystem;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.log.SyntheticCheckpoint;

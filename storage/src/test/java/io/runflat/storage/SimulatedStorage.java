@@ -11,6 +11,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.common.file.FileSystem;
+import io.runflat.storage.directory.DataDirectories;
 import io.runflat.testkit.SimulatedEventLoop;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;

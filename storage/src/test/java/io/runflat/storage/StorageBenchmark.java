@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.directory.DataDirectories;
 import io.runflat.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -1,5 +1,6 @@
 package io.runflat.bench.command;
 
+import io.runflat.bench.Units;
 import io.runflat.bench.cluster.RunflatLauncher;
 import io.runflat.bench.fault.Scenario;
 import io.runflat.bench.report.ReportPrinter;
@@ -54,7 +55,7 @@ public final class DemoCommand extends ConsoleCommand {
                 Runflat demo: %s messages/s of 1 KB, idempotent and acks=all, to 3 replicas and 3 consumer groups.
                 After second 5, the disk of broker 1 stalls for 2 s while another consumer replays from offset 0.
                 Latency is from the intended send time to delivery.
-                """.formatted(ReportPrinter.formatCount(rate)));
+                """.formatted(Units.formatCount(rate)));
         return getExitCode(Rig.runScenario(rig, RunflatLauncher.findLauncher(), scenario, printer)
                 .verdict());
     }

@@ -1,8 +1,8 @@
 package io.runflat.bench.compare;
 
+import io.runflat.bench.Units;
 import io.runflat.bench.report.Measurements;
 import io.runflat.bench.report.Measurements.Second;
-import io.runflat.bench.report.ReportPrinter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -71,7 +71,7 @@ final class LatencyPlot {
             appendLine("<path d='M%d %.1fH%d' stroke='#ccc'/>", LEFT, computeY(millis), RIGHT);
             appendLine(
                     "<text x='%d' y='%.1f' text-anchor='end'>%s</text>",
-                    LEFT - 8, computeY(millis) + 4, ReportPrinter.formatCount(millis));
+                    LEFT - 8, computeY(millis) + 4, Units.formatCount(millis));
         }
         for (int second = 0; second <= durationSeconds; second += Math.ceilDiv(durationSeconds, 10)) {
             appendLine("<text x='%.1f' y='%d' text-anchor='middle'>%d</text>", computeX(second), BOTTOM + 18, second);

@@ -2,7 +2,6 @@ package io.runflat.bench.latency;
 
 import io.runflat.bench.Units;
 import io.runflat.bench.latency.PartitionClass.Assignment;
-import io.runflat.bench.report.WindowEffects;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

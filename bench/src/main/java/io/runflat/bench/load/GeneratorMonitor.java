@@ -1,7 +1,7 @@
 package io.runflat.bench.load;
 
+import io.runflat.bench.Units;
 import io.runflat.bench.report.Latency;
-import io.runflat.bench.report.ReportPrinter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -59,7 +59,7 @@ final class GeneratorMonitor {
         boolean isLate =
                 sendDelay.p99Ms() > Math.max(MAX_SEND_DELAY_MS, MAX_SEND_DELAY_FRACTION * acknowledgment.p99Ms());
         return isLate && Duration.ofNanos(blockedNs).toMillis() < sendDelay.p99Ms() / 2
-                ? List.of("its sends were " + ReportPrinter.formatMillis(sendDelay.p99Ms()) + " ms late at p99")
+                ? List.of("its sends were " + Units.formatMillis(sendDelay.p99Ms()) + " ms late at p99")
                 : List.of();
     }
 

@@ -8,7 +8,7 @@ import io.runflat.bench.latency.ClusterTimeline;
 import io.runflat.bench.latency.FaultWindow;
 import io.runflat.bench.latency.PartitionClass.Assignment;
 import io.runflat.bench.latency.RunClock;
-import io.runflat.bench.report.WindowEffects;
+import io.runflat.bench.latency.WindowEffects;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

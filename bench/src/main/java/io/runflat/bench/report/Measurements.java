@@ -2,6 +2,7 @@ package io.runflat.bench.report;
 
 import io.runflat.bench.latency.LatencyRecorder;
 import io.runflat.bench.latency.PartitionClass;
+import io.runflat.bench.latency.WindowEffects;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;

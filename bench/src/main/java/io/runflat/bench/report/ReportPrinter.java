@@ -1,6 +1,7 @@
 package io.runflat.bench.report;
 
 import io.runflat.bench.Units;
+import io.runflat.bench.latency.WindowEffects;
 import io.runflat.bench.report.Measurements.Second;
 import io.runflat.bench.report.Measurements.WindowLatency;
 import java.io.PrintWriter;
@@ -18,14 +19,6 @@ public final class ReportPrinter {
 
     public ReportPrinter(PrintWriter out) {
         this.out = out;
-    }
-
-    public static String formatMillis(double millis) {
-        return String.format(Locale.ROOT, millis < 100 ? "%.1f" : "%,.0f", millis);
-    }
-
-    public static String formatCount(double count) {
-        return String.format(Locale.ROOT, "%,.0f", count);
     }
 
     public void printLine(String text) {
@@ -47,8 +40,8 @@ public final class ReportPrinter {
         printLine(
                 PROGRESS_ROW,
                 second.endSeconds(),
-                formatCount((double) second.acknowledgedCount()),
-                formatCount((double) latency.count()),
+                Units.formatCount((double) second.acknowledgedCount()),
+                Units.formatCount((double) latency.count()),
                 formatSample(latency, latency.p50Ms()),
                 formatSample(latency, latency.p99Ms()),
                 formatSample(latency, latency.maxMs()),
@@ -105,11 +98,12 @@ public final class ReportPrinter {
                 "max",
                 "max produce gap");
         printLatency("until acknowledged", measurements.acknowledgment(), "");
-        printLatency("until delivered", measurements.endToEnd(), formatMillis(measurements.getLongestProduceGapMs()));
+        printLatency(
+                "until delivered", measurements.endToEnd(), Units.formatMillis(measurements.getLongestProduceGapMs()));
         if (!measurements.windows().isEmpty()) {
             for (WindowLatency row : measurements.windowLatencies()) {
                 String label = "  " + row.window() + ": " + row.partitionClass().getDescription();
-                printLatency(label, row.endToEnd(), formatMillis(row.longestProduceGapMs()));
+                printLatency(label, row.endToEnd(), Units.formatMillis(row.longestProduceGapMs()));
             }
         }
         printLine("");
@@ -131,7 +125,7 @@ public final class ReportPrinter {
         printLine(
                 LATENCY_ROW,
                 label,
-                formatCount((double) latency.count()),
+                Units.formatCount((double) latency.count()),
                 formatSample(latency, latency.p50Ms()),
                 formatSample(latency, latency.p99Ms()),
                 formatSample(latency, latency.p999Ms()),
@@ -162,6 +156,6 @@ public final class ReportPrinter {
     }
 
     private static String formatSample(Latency latency, double millis) {
-        return latency.count() == 0 ? "-" : formatMillis(millis);
+        return latency.count() == 0 ? "-" : Units.formatMillis(millis);
     }
 }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.bench.history.ViolationKind;
 import io.runflat.bench.latency.PartitionClass;
+import io.runflat.bench.latency.WindowEffects;
 import io.runflat.bench.report.Latency;
 import io.runflat.bench.report.Measurements;
 import io.runflat.bench.report.RunReport;
 import io.runflat.bench.report.Traffic;
 import io.runflat.bench.report.Verdict;
-import io.runflat.bench.report.WindowEffects;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,6 @@ package io.runflat.bench.latency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.bench.latency.PartitionClass.Assignment;
-import io.runflat.bench.report.WindowEffects;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

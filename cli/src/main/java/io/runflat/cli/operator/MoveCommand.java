@@ -2,7 +2,7 @@ package io.runflat.cli.operator;
 
 import io.runflat.bench.Units;
 import io.runflat.cli.operator.ClusterSession.ClusterState;
-import io.runflat.controller.ReassignmentPlanner.Move;
+import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import java.io.IOException;

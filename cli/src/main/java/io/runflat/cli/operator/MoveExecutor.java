@@ -1,7 +1,7 @@
 package io.runflat.cli.operator;
 
-import io.runflat.controller.ReassignmentPlanner;
-import io.runflat.controller.ReassignmentPlanner.Move;
+import io.runflat.controller.placement.ReassignmentPlanner;
+import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterReassignmentsRequest.Reassignment;
 import io.runflat.controller.protocol.ControllerError;

@@ -1,8 +1,8 @@
 package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterSession.ClusterState;
-import io.runflat.controller.ReassignmentPlanner;
-import io.runflat.controller.ReassignmentPlanner.Move;
+import io.runflat.controller.placement.ReassignmentPlanner;
+import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import java.util.List;
 import picocli.CommandLine.Command;
 

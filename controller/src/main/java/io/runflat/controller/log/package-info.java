@@ -1,4 +1,4 @@
-/** The narrow interface to the consensus log, which Ratis and the simulator implement. */
+/** The interface to the consensus log, which Ratis and the simulator implement, and the entries written to it. */
 @NullMarked
 package io.runflat.controller.log;
 

@@ -1,11 +1,11 @@
 package io.runflat.kafka.admin;
 
-import io.runflat.kafka.KafkaServerConfig;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.TopicConfig;

@@ -1,9 +1,9 @@
 package io.runflat.kafka.metadata;
 
-import io.runflat.kafka.KafkaServerConfig;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.config.KafkaServerConfig;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;

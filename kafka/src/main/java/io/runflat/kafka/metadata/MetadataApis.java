@@ -1,12 +1,12 @@
 package io.runflat.kafka.metadata;
 
 import io.runflat.controller.client.ControllerChannel;
-import io.runflat.kafka.KafkaServerConfig;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.BrokerInfo;

@@ -4,7 +4,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.controller.client.BrokerIdentity;
 import io.runflat.groups.model.GroupConfig;
-import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.server.node.BrokerNodeConfig;

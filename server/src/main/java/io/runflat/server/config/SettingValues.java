@@ -1,6 +1,6 @@
 package io.runflat.server.config;
 
-import io.runflat.kafka.KafkaServerConfig.BrokerSetting;
+import io.runflat.kafka.config.KafkaServerConfig.BrokerSetting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.runflat.server.metrics;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.kafka.KafkaServer;
-import io.runflat.kafka.KafkaServerConfig;
+import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;

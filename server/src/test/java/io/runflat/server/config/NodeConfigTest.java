@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.entry;
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.groups.model.GroupConfig;
-import io.runflat.kafka.KafkaServerConfig.BrokerSetting;
+import io.runflat.kafka.config.KafkaServerConfig.BrokerSetting;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,0 +1,75 @@
+package io.runflat.controller.admin;
+
+import static io.runflat.controller.protocol.ControllerError.INVALID_CONFIG;
+import static io.runflat.metadata.BrokerOverrides.CLUSTER_DEFAULT;
+
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.RefusalException;
+import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes the dynamic settings of brokers. */
+public final class BrokerConfigControl {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerConfigControl.class);
+
+    private final MetadataWriter writer;
+    private final MetadataState state;
+
+    public BrokerConfigControl(MetadataWriter writer) {
+        this.writer = writer;
+        this.state = writer.getState();
+    }
+
+    public Outcome.Response alterConfigs(AlterBrokerConfigsRequest request) {
+        return RefusalException.collectOutcomes(request.brokers(), alteration -> {
+            int brokerId = alteration.brokerId();
+            Map<String, String> current = state.getBrokerOverrides().getValues(brokerId);
+            SortedMap<String, String> values = new TreeMap<>(alteration.replaceAll() ? Map.of() : current);
+            for (Change change : alteration.changes()) {
+                // Any name may be deleted: kafka-reassign-partitions also deletes a rate that has no meaning here.
+                if (change.operation() == Operation.DELETE) {
+                    values.remove(change.name());
+                } else {
+                    values.put(change.name(), parseValue(brokerId, change));
+                }
+            }
+            if (!request.validateOnly() && !values.equals(current)) {
+                LOG.info("The dynamic settings of broker {} are now {}", brokerId, values);
+                writer.writeRecord(
+                        new MetadataRecord.BrokerConfig(brokerId, Collections.unmodifiableSortedMap(values)));
+            }
+        });
+    }
+
+    private String parseValue(int brokerId, Change change) {
+        if (brokerId != CLUSTER_DEFAULT && state.findBroker(brokerId) == null) {
+            throw new RefusalException(
+                    ControllerError.BROKER_ID_NOT_REGISTERED, "Broker " + brokerId + " is not registered");
+        }
+        String value = change.value();
+        if (change.operation() != Operation.SET || value == null) {
+            throw new RefusalException(INVALID_CONFIG, change.name() + " can only be set to a value or deleted");
+        }
+        try {
+            BrokerSetting setting = BrokerSetting.getByName(change.name());
+            if (setting == BrokerSetting.CORDONED_LOG_DIRS && brokerId == CLUSTER_DEFAULT) {
+                throw new RefusalException(INVALID_CONFIG, change.name() + " needs a broker ID");
+            }
+            return setting.normalizeValue(value);
+        } catch (IllegalArgumentException e) {
+            throw new RefusalException(INVALID_CONFIG, String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.runflat.controller.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.protocol.AlterCredentialsRequest;
+import io.runflat.controller.protocol.AlterQuotasRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreateAclsRequest;
+import io.runflat.controller.protocol.DeleteAclsRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.RefusalException;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.SecurityState;
+import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.AclFilter;
+import io.runflat.metadata.security.ScramCredential;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** Changes ACLs, credentials and quotas. Brokers check the values; this class bounds the size of the metadata. */
+public final class SecurityControl {
+    /** With the name limits, the removal of all ACLs fits in one log entry. */
+    static final int MAX_ELEMENT_COUNT = 30_000;
+
+    private static final int MAX_RESOURCE_NAME_BYTES = 255;
+    private static final int MAX_CLIENT_NAME_BYTES = 512;
+
+    /** Each filter is compared with every ACL, so this bounds the time for which a request occupies the loop. */
+    private static final long MAX_COMPARISON_COUNT = 10_000_000;
+
+    private final MetadataWriter writer;
+    private final SecurityState state;
+
+    public SecurityControl(MetadataWriter writer) {
+        this.writer = writer;
+        this.state = writer.getState().getSecurity();
+    }
+
+    public Outcome.Response createAcls(CreateAclsRequest request) {
+        return RefusalException.collectOutcomes(request.acls(), acl -> {
+            checkLength("The resource name", acl.pattern().name(), MAX_RESOURCE_NAME_BYTES);
+            checkLength("The principal", acl.principal(), MAX_CLIENT_NAME_BYTES);
+            checkCapacity("ACLs", state.getAcls(), acl);
+            if (!state.getAcls().contains(acl)) {
+                writer.writeRecord(new MetadataRecord.AclAddition(acl));
+            }
+        });
+    }
+
+    public DeleteAclsRequest.Response deleteAcls(DeleteAclsRequest request) {
+        long maxFilterCount = MAX_COMPARISON_COUNT / Math.max(state.getAcls().size(), 1);
+        if (request.filters().size() > maxFilterCount) {
+            Outcome refusal = new Outcome(
+                    ControllerError.POLICY_VIOLATION,
+                    "The request has " + request.filters().size() + " filters; the limit is " + maxFilterCount);
+            return new DeleteAclsRequest.Response(
+                    Collections.nCopies(request.filters().size(), new DeleteAclsRequest.Result(refusal, List.of())));
+        }
+        List<DeleteAclsRequest.Result> results = new ArrayList<>();
+        for (AclFilter filter : request.filters()) {
+            List<Acl> matches =
+                    state.getAcls().stream().filter(filter::matchesAcl).toList();
+            matches.forEach(acl -> writer.writeRecord(new MetadataRecord.AclRemoval(acl)));
+            results.add(new DeleteAclsRequest.Result(Outcome.SUCCESS, matches));
+        }
+        return new DeleteAclsRequest.Response(results);
+    }
+
+    public Outcome.Response alterCredentials(AlterCredentialsRequest request) {
+        return RefusalException.collectOutcomes(request.changesByUser(), changes -> {
+            for (MetadataRecord.Credential change : changes) {
+                ScramCredential.Key key = change.key();
+                checkLength("The user name", key.user(), MAX_CLIENT_NAME_BYTES);
+                if (change.credential() != null) {
+                    checkCapacity("credentials", state.getCredentialKeys(), key);
+                } else if (!state.getCredentialKeys().contains(key)) {
+                    throw new RefusalException(
+                            ControllerError.RESOURCE_NOT_FOUND,
+                            "User " + key.user() + " has no " + key.mechanism().getSaslName() + " credential");
+                }
+            }
+            changes.forEach(writer::writeRecord);
+        });
+    }
+
+    public Outcome.Response alterQuotas(AlterQuotasRequest request) {
+        return RefusalException.collectOutcomes(request.changesByEntity(), changes -> {
+            for (MetadataRecord.Quota change : changes) {
+                checkLength("The user name", change.key().user().name(), MAX_CLIENT_NAME_BYTES);
+                checkLength("The client ID", change.key().clientId().name(), MAX_RESOURCE_NAME_BYTES);
+                if (change.bytesPerSecond() != null) {
+                    checkCapacity("quotas", state.getQuotaKeys(), change.key());
+                }
+            }
+            if (!request.validateOnly()) {
+                changes.forEach(writer::writeRecord);
+            }
+        });
+    }
+
+    private static void checkLength(String description, String text, int maxBytes) {
+        int byteCount = text.getBytes(UTF_8).length;
+        if (byteCount > maxBytes) {
+            throw new RefusalException(
+                    ControllerError.INVALID_REQUEST,
+                    description + " has " + byteCount + " bytes; the limit is " + maxBytes);
+        }
+    }
+
+    private static <T> void checkCapacity(String description, Set<T> elements, T element) {
+        if (elements.size() >= MAX_ELEMENT_COUNT && !elements.contains(element)) {
+            throw new RefusalException(
+                    ControllerError.POLICY_VIOLATION,
+                    "The cluster has reached the limit of " + MAX_ELEMENT_COUNT + " " + description);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.runflat.controller.admin;
+
+import static io.runflat.controller.protocol.ControllerError.INVALID_CONFIG;
+
+import io.runflat.common.PartitionId;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.partition.PartitionChange;
+import io.runflat.controller.partition.PartitionControl;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.TopicValidation;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicSetting;
+import io.runflat.metadata.TopicState;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Changes the settings of existing topics. */
+public final class TopicConfigControl {
+    private final MetadataWriter writer;
+    private final PartitionControl partitions;
+
+    public TopicConfigControl(MetadataWriter writer, PartitionControl partitions) {
+        this.writer = writer;
+        this.partitions = partitions;
+    }
+
+    public Outcome.Response alterConfigs(AlterTopicConfigsRequest request) {
+        return RefusalException.collectOutcomes(request.topics(), alteration -> {
+            TopicState topic = EpochChecks.requireTopic(writer.getState(), alteration.topicId());
+            TopicConfig current = topic.getConfig();
+            TopicConfig config = computeConfig(current, alteration);
+            if (config.retentionMs() != current.retentionMs() || config.retentionBytes() != current.retentionBytes()) {
+                TopicValidation.checkNotInternal(topic, "change the retention of");
+            }
+            if (!request.validateOnly() && !config.equals(current)) {
+                writeConfig(topic, config);
+            }
+        });
+    }
+
+    private static TopicConfig computeConfig(TopicConfig current, AlterTopicConfigsRequest.Topic alteration) {
+        Map<String, String> overrides = new TreeMap<>(alteration.replaceAll() ? Map.of() : current.overrides());
+        Set<String> changedNames = new HashSet<>();
+        for (Change change : alteration.changes()) {
+            String value = change.value();
+            if (!changedNames.add(change.name())) {
+                throw new RefusalException(ControllerError.INVALID_REQUEST, change.name() + " is changed twice");
+            } else if (change.operation() == Operation.DELETE) {
+                overrides.remove(change.name());
+            } else if (value == null) {
+                throw new RefusalException(
+                        INVALID_CONFIG, change.operation() + " of " + change.name() + " has no value");
+            } else {
+                overrides.put(
+                        change.name(), change.operation() == Operation.SET ? value : editList(current, change, value));
+            }
+        }
+        return TopicValidation.parseConfig(overrides, current.brokerDefaults());
+    }
+
+    private static String editList(TopicConfig current, Change change, String value) {
+        TopicSetting setting = TopicSetting.findByName(change.name());
+        if (setting == null || setting.getType() != TopicSetting.Type.LIST) {
+            throw new RefusalException(
+                    INVALID_CONFIG,
+                    "Cannot " + change.operation() + ": " + change.name() + " is not a supported list setting");
+        }
+        Set<String> elements = new LinkedHashSet<>(splitList(current.getValue(setting)));
+        if (change.operation() == Operation.APPEND) {
+            elements.addAll(splitList(value));
+        } else {
+            splitList(value).forEach(elements::remove);
+        }
+        return String.join(",", elements);
+    }
+
+    private static List<String> splitList(String value) {
+        return Arrays.stream(value.split(",")).map(String::strip).toList();
+    }
+
+    /** Each partition derives its {@code minInsyncReplicas} from the new configuration. */
+    private void writeConfig(TopicState topic, TopicConfig config) {
+        writer.writeRecord(new MetadataRecord.Topic(topic.getId(), topic.getName(), config));
+        List<PartitionInfo> current = topic.getPartitions();
+        for (int index = 0; index < current.size(); index++) {
+            partitions.writeChange(new PartitionId(topic.getId(), index), new PartitionChange(current.get(index)));
+        }
+    }
+}

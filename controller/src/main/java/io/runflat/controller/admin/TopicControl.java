@@ -1,0 +1,180 @@
+package io.runflat.controller.admin;
+
+import static io.runflat.controller.protocol.CreateTopicsRequest.USE_DEFAULT;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.partition.PartitionControl;
+import io.runflat.controller.partition.Reassignments;
+import io.runflat.controller.placement.ReplicaPlacer;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreatePartitionsRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest.CreatedTopic;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.TopicValidation;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates, extends and deletes topics. */
+public final class TopicControl {
+    private static final Logger LOG = LoggerFactory.getLogger(TopicControl.class);
+
+    /** The partitions to add. {@code assignments} is empty for automatic placement. */
+    private record Layout(int partitionCount, int replicationFactor, List<List<Integer>> assignments) {}
+
+    private final int placementWidth;
+    private final MetadataWriter writer;
+    private final MetadataState state;
+    private final PartitionControl partitions;
+    private final TopicTombstones tombstones;
+    private final RandomGenerator random;
+
+    public TopicControl(
+            int placementWidth,
+            MetadataWriter writer,
+            PartitionControl partitions,
+            TopicTombstones tombstones,
+            RandomGenerator random) {
+        this.placementWidth = placementWidth;
+        this.writer = writer;
+        this.state = writer.getState();
+        this.partitions = partitions;
+        this.tombstones = tombstones;
+        this.random = random;
+    }
+
+    public CreateTopicsRequest.Response createTopics(CreateTopicsRequest request) {
+        ReplicaPlacer placer = new ReplicaPlacer(state, placementWidth);
+        List<CreateTopicsRequest.Result> results = new ArrayList<>();
+        for (CreateTopicsRequest.Topic topic : request.topics()) {
+            try {
+                results.add(new CreateTopicsRequest.Result(Outcome.SUCCESS, createTopic(request, topic, placer)));
+            } catch (RefusalException refusal) {
+                results.add(new CreateTopicsRequest.Result(refusal.getOutcome(), null));
+            }
+        }
+        return new CreateTopicsRequest.Response(results);
+    }
+
+    private CreatedTopic createTopic(
+            CreateTopicsRequest request, CreateTopicsRequest.Topic topic, ReplicaPlacer placer) {
+        if (request.topics().size() > TopicValidation.MAX_TOPICS_PER_REQUEST) {
+            throw new RefusalException(
+                    ControllerError.POLICY_VIOLATION,
+                    "The request has " + request.topics().size() + " topics; the limit is "
+                            + TopicValidation.MAX_TOPICS_PER_REQUEST);
+        }
+        TopicValidation.checkNewTopic(state, topic.name());
+        tombstones.checkNameIsReleased(topic.name());
+        TopicConfig config =
+                TopicValidation.parseConfig(topic.settings(), request.defaults().settings());
+        Layout layout = resolveLayout(topic, request.defaults());
+        checkLayout(layout);
+        TopicId topicId = request.validateOnly() ? new TopicId(0, 0) : TopicId.generate(random);
+        if (!request.validateOnly()) {
+            LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
+            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config));
+            addPartitions(state.getTopic(topicId), layout, placer);
+        }
+        return new CreatedTopic(topicId, layout.partitionCount(), layout.replicationFactor(), config);
+    }
+
+    private static Layout resolveLayout(CreateTopicsRequest.Topic topic, TopicDefaults defaults) {
+        List<List<Integer>> assignments = topic.assignments();
+        if (assignments.isEmpty()) {
+            return new Layout(
+                    topic.partitionCount() == USE_DEFAULT ? defaults.partitionCount() : topic.partitionCount(),
+                    topic.replicationFactor() == USE_DEFAULT ? defaults.replicationFactor() : topic.replicationFactor(),
+                    assignments);
+        }
+        if (topic.partitionCount() != USE_DEFAULT || topic.replicationFactor() != USE_DEFAULT) {
+            throw new RefusalException(
+                    ControllerError.INVALID_REQUEST,
+                    "With replica assignments, the partition count and the replication factor must be -1");
+        }
+        return new Layout(assignments.size(), assignments.getFirst().size(), assignments);
+    }
+
+    private void checkLayout(Layout layout) {
+        TopicValidation.checkAddedPartitionCount(state, layout.partitionCount());
+        if (layout.assignments().isEmpty()) {
+            TopicValidation.checkReplicationFactor(state, layout.replicationFactor());
+        } else if (layout.assignments().size() == layout.partitionCount()) {
+            TopicValidation.checkAssignments(state, layout.assignments(), layout.replicationFactor());
+        } else {
+            throw new RefusalException(
+                    ControllerError.INVALID_REPLICA_ASSIGNMENT,
+                    "The request adds " + layout.partitionCount() + " partitions but has "
+                            + layout.assignments().size() + " assignments");
+        }
+    }
+
+    private void addPartitions(TopicState topic, Layout layout, ReplicaPlacer placer) {
+        List<List<Integer>> assignments = layout.assignments().isEmpty()
+                ? placer.placeReplicas(topic.getPartitions(), layout.partitionCount(), layout.replicationFactor())
+                : layout.assignments();
+        for (List<Integer> replicas : assignments) {
+            List<DirectoryId> directories =
+                    replicas.stream().map(placer::assignDirectory).toList();
+            partitions.createPartition(
+                    new PartitionId(topic.getId(), topic.getPartitions().size()), replicas, directories);
+        }
+    }
+
+    public Outcome.Response createPartitions(CreatePartitionsRequest request) {
+        ReplicaPlacer placer = new ReplicaPlacer(state, placementWidth);
+        return RefusalException.collectOutcomes(request.topics(), extension -> {
+            TopicState topic = EpochChecks.requireTopic(state, extension.topicId());
+            TopicValidation.checkNotInternal(topic, "add partitions to");
+            int currentCount = topic.getPartitions().size();
+            if (extension.partitionCount() <= currentCount) {
+                throw new RefusalException(
+                        ControllerError.INVALID_PARTITIONS,
+                        "Topic " + topic.getName() + " has " + currentCount + " partitions; the requested count "
+                                + extension.partitionCount() + " is not higher");
+            }
+            int replicationFactor = Reassignments.getOriginalReplicas(
+                            topic.getPartitions().getFirst())
+                    .size();
+            Layout layout =
+                    new Layout(extension.partitionCount() - currentCount, replicationFactor, extension.assignments());
+            checkLayout(layout);
+            if (!request.validateOnly()) {
+                addPartitions(topic, layout, placer);
+            }
+        });
+    }
+
+    public Outcome.Response deleteTopics(DeleteTopicsRequest request) {
+        return RefusalException.collectOutcomes(request.topicIds(), this::deleteTopic);
+    }
+
+    /** Clients track leader epochs by topic name and ignore lower ones, so a successor must start above this topic. */
+    private void deleteTopic(TopicId topicId) {
+        TopicState topic = EpochChecks.requireTopic(state, topicId);
+        TopicValidation.checkNotInternal(topic, "delete");
+        int initialLeaderEpoch = state.getInitialLeaderEpoch();
+        for (PartitionInfo partition : topic.getPartitions()) {
+            initialLeaderEpoch = Math.max(initialLeaderEpoch, partition.leaderEpoch() + 1);
+        }
+        LOG.info("Deleting topic {} with ID {}", topic.getName(), topicId);
+        writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
+        writer.writeRecord(new MetadataRecord.TopicRemoval(topicId));
+        tombstones.addTombstone(topic);
+    }
+}

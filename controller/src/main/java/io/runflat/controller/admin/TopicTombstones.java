@@ -1,0 +1,140 @@
+package io.runflat.controller.admin;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.controller.broker.BrokerControl;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.validation.RefusalException;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves the name of a deleted topic while a broker may still serve that topic, so that no client takes its records
+ * for those of a successor.
+ *
+ * <p>A leader needs no controller while its whole ISR follows it. So a deletion is in effect only once one member of each
+ * ISR has applied it or has ended, and the leader's evidence of that member has expired.
+ */
+public final class TopicTombstones {
+    /** Exceeds the time for which a follower's response confirms a leadership. */
+    static final long GRACE_PERIOD_MS = 1_500;
+
+    private static final class Tombstone {
+        private final MetadataRecord.TopicTombstone record;
+        private final long version;
+        private long graceElapsedMs;
+
+        Tombstone(MetadataRecord.TopicTombstone record, long version) {
+            this.record = record;
+            this.version = version;
+        }
+    }
+
+    private final MetadataWriter writer;
+    private final MetadataState state;
+    private final BrokerControl brokers;
+
+    /** By topic name, in ascending order of version. */
+    private final Map<String, Tombstone> tombstones = new LinkedHashMap<>();
+
+    public TopicTombstones(MetadataWriter writer, BrokerControl brokers) {
+        this.writer = writer;
+        this.state = writer.getState();
+        this.brokers = brokers;
+        state.getTombstones().forEach(this::trackTombstone);
+    }
+
+    /** Called after the topic's removal was written. */
+    void addTombstone(TopicState topic) {
+        List<List<Integer>> isrs = topic.getPartitions().stream()
+                .map(PartitionInfo::isr)
+                .filter(isr -> !isr.isEmpty())
+                .map(isr -> isr.stream().sorted().toList())
+                .distinct()
+                .toList();
+        MetadataRecord.TopicTombstone record = new MetadataRecord.TopicTombstone(topic.getName(), isrs);
+        writer.writeRecord(record);
+        trackTombstone(record);
+    }
+
+    private void trackTombstone(MetadataRecord.TopicTombstone record) {
+        tombstones.put(record.name(), new Tombstone(record, writer.getWrittenVersion()));
+    }
+
+    /** Returns whether {@code name} is reserved, but will be released without any broker having to return. */
+    public boolean isReleaseExpected(String name) {
+        Tombstone tombstone = tombstones.get(name);
+        return tombstone != null && findUnreachableIsr(tombstone) == null;
+    }
+
+    void checkNameIsReleased(String name) {
+        Tombstone tombstone = tombstones.get(name);
+        if (tombstone != null) {
+            CodeProbes.recordHit("controller.topic_name_reserved");
+            List<Integer> isr = findUnreachableIsr(tombstone);
+            throw new RefusalException(
+                    ControllerError.BROKER_NOT_AVAILABLE,
+                    isr == null
+                            ? "The brokers have not applied the deletion of topic " + name + " yet; try again"
+                            : "Brokers " + isr + " are unreachable and may still serve the deleted topic " + name
+                                    + "; reconnect, restart or unregister one of them, or use another name");
+        }
+    }
+
+    /** Releases, without a grace period, each name whose deletion every running broker has applied. */
+    public void releaseAppliedNames() {
+        if (tombstones.isEmpty()) {
+            return;
+        }
+        long appliedVersion = state.getBrokers().stream()
+                .mapToLong(broker -> getAppliedVersion(broker.id()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        tombstones.values().stream()
+                .takeWhile(tombstone -> tombstone.version <= appliedVersion)
+                .toList()
+                .forEach(this::removeTombstone);
+    }
+
+    public void advanceTime(long elapsedMs) {
+        releaseAppliedNames();
+        for (Tombstone tombstone : List.copyOf(tombstones.values())) {
+            boolean applied = tombstone.record.isrs().stream().allMatch(isr -> isAppliedByAnyMember(tombstone, isr));
+            tombstone.graceElapsedMs = applied ? tombstone.graceElapsedMs + elapsedMs : 0;
+            if (tombstone.graceElapsedMs >= GRACE_PERIOD_MS) {
+                removeTombstone(tombstone);
+            }
+        }
+    }
+
+    private void removeTombstone(Tombstone tombstone) {
+        tombstones.remove(tombstone.record.name());
+        writer.writeRecord(new MetadataRecord.TombstoneRemoval(tombstone.record.name()));
+    }
+
+    private @Nullable List<Integer> findUnreachableIsr(Tombstone tombstone) {
+        return tombstone.record.isrs().stream()
+                .filter(isr -> !isAppliedByAnyMember(tombstone, isr)
+                        && isr.stream().allMatch(id -> brokers.getSession(id).isExpired()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isAppliedByAnyMember(Tombstone tombstone, List<Integer> isr) {
+        return isr.stream().anyMatch(brokerId -> getAppliedVersion(brokerId) >= tombstone.version);
+    }
+
+    /** A broker that has ended or was unregistered serves nothing before it has applied a newer registration. */
+    private long getAppliedVersion(int brokerId) {
+        return state.findBroker(brokerId) == null
+                        || brokers.getSession(brokerId).hasProcessEnded()
+                ? Long.MAX_VALUE
+                : brokers.getSession(brokerId).getAppliedVersion();
+    }
+}

@@ -1,0 +1,5 @@
+/** Admin requests for topics, dynamic settings, ACLs, credentials and quotas. */
+@NullMarked
+package io.runflat.controller.admin;
+
+import org.jspecify.annotations.NullMarked;

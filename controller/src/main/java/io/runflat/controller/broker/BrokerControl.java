@@ -1,0 +1,227 @@
+package io.runflat.controller.broker;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.partition.PartitionControl;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Derives each broker's fencing, shutdown state, directory health and witnesses from its heartbeats. */
+public final class BrokerControl {
+    private static final Logger LOG = LoggerFactory.getLogger(BrokerControl.class);
+
+    /** Covers a crash whose connection reset went unnoticed, such as one before this term. */
+    private static final long PROBE_SILENCE_MS = 500;
+
+    private static final long NORMAL_GAP_MS = 300;
+    private static final long MAX_TIMEOUT_EXTENSION_MS = 8_500;
+
+    private final long sessionTimeoutMs;
+    private final long witnessIntervalMs;
+    private final MetadataWriter writer;
+    private final MetadataState state;
+    private final PartitionControl partitions;
+    private final BrokerProber prober;
+    private final SortedMap<Integer, BrokerSession> sessions = new TreeMap<>();
+    private long witnessAgeMs;
+
+    /** Grants every unfenced broker a fresh session. */
+    public BrokerControl(
+            long sessionTimeoutMs,
+            long witnessIntervalMs,
+            MetadataWriter writer,
+            PartitionControl partitions,
+            BrokerProber prober) {
+        this.sessionTimeoutMs = sessionTimeoutMs;
+        this.witnessIntervalMs = witnessIntervalMs;
+        this.writer = writer;
+        this.state = writer.getState();
+        this.partitions = partitions;
+        this.prober = prober;
+        for (BrokerInfo broker : state.getBrokers()) {
+            sessions.put(broker.id(), new BrokerSession(broker.fenced(), writer.getWrittenVersion()));
+        }
+    }
+
+    public BrokerSession getSession(int brokerId) {
+        return Objects.requireNonNull(sessions.get(brokerId), "Broker has no session");
+    }
+
+    /** Returns the time since the broker's session started or last expired. */
+    public long getLiveMs(int brokerId) {
+        return getSession(brokerId).getLiveMs();
+    }
+
+    /** Called after the broker's registration was written. */
+    void startSession(int brokerId) {
+        prober.cancelProbe(brokerId);
+        sessions.put(brokerId, new BrokerSession(false, writer.getWrittenVersion()));
+    }
+
+    void removeSession(int brokerId) {
+        prober.cancelProbe(brokerId);
+        sessions.remove(brokerId);
+    }
+
+    public void handleHeartbeat(Heartbeat.BrokerStatus status) {
+        if (!EpochChecks.isCurrentIncarnation(state, status.brokerId(), status.brokerEpoch())) {
+            CodeProbes.recordHit("controller.stale_heartbeat");
+            return;
+        }
+        BrokerInfo broker = state.getBroker(status.brokerId());
+        BrokerSession session = getSession(broker.id());
+        session.recordHeartbeat(status);
+        prober.cancelProbe(broker.id());
+        boolean shuttingDown = broker.shuttingDown() || status.shuttingDown();
+        boolean fenced = broker.fenced() && (shuttingDown || !session.hasAppliedRequiredVersion());
+        List<BrokerInfo.Directory> directories = broker.directories().stream()
+                .map(directory -> updateHealth(directory, status.directories()))
+                .toList();
+        if (fenced != broker.fenced()
+                || shuttingDown != broker.shuttingDown()
+                || !directories.equals(broker.directories())) {
+            LOG.info(
+                    "Broker {} now has fenced={}, shuttingDown={}, directories={}",
+                    broker.id(),
+                    fenced,
+                    shuttingDown,
+                    directories);
+            writeBroker(broker, directories, fenced, shuttingDown);
+            partitions.reconcileBroker(broker.id());
+        }
+    }
+
+    /** A failure is permanent for the incarnation, even if an older heartbeat arrives later on another connection. */
+    private static BrokerInfo.Directory updateHealth(BrokerInfo.Directory directory, List<DirectoryStatus> reports) {
+        for (DirectoryStatus report : reports) {
+            if (report.id().equals(directory.id()) && directory.health() != DirectoryHealth.FAILED) {
+                return new BrokerInfo.Directory(
+                        directory.id(), report.health(), directory.witnessSequence(), report.damagedPartitions());
+            }
+        }
+        return directory;
+    }
+
+    /** Fences the broker at once if its process has ended. */
+    public void probeBroker(int brokerId) {
+        BrokerSession session = sessions.get(brokerId);
+        if (session != null && !session.hasProcessEnded()) {
+            prober.startProbe(state.getRegistration(brokerId), () -> {
+                CodeProbes.recordHit("controller.fenced_by_probe");
+                session.markProcessEnded();
+                expireSession(brokerId, "its process has ended");
+            });
+        }
+    }
+
+    public void advanceTime(long elapsedMs) {
+        sessions.values().forEach(session -> session.advanceTime(elapsedMs));
+        long timeoutMs = computeSessionTimeoutMs();
+        sessions.forEach((brokerId, session) -> {
+            long silenceMs = session.getSilenceMs();
+            if (!session.isExpired() && silenceMs >= timeoutMs) {
+                CodeProbes.recordHit("controller.fenced_by_timeout");
+                expireSession(brokerId, "it sent no heartbeat for " + silenceMs + " ms");
+            } else if (silenceMs >= PROBE_SILENCE_MS && silenceMs - elapsedMs < PROBE_SILENCE_MS) {
+                probeBroker(brokerId);
+            }
+        });
+        witnessAgeMs += elapsedMs;
+        if (witnessAgeMs >= witnessIntervalMs) {
+            witnessAgeMs = 0;
+            persistWitnesses();
+        }
+    }
+
+    /**
+     * Extends the timeout by twice the excess gap of the lower quartile of the live brokers. When three quarters of them
+     * are late, the cause is the network or this controller, and fencing would only remove leaders that work.
+     */
+    private long computeSessionTimeoutMs() {
+        long[] gapsMs = sessions.values().stream()
+                .filter(session -> !session.isExpired())
+                .mapToLong(BrokerSession::getLongestGapMs)
+                .sorted()
+                .toArray();
+        long commonGapMs = gapsMs.length == 0 ? 0 : gapsMs[(gapsMs.length - 1) / 4];
+        return sessionTimeoutMs + Math.clamp(2 * (commonGapMs - NORMAL_GAP_MS), 0, MAX_TIMEOUT_EXTENSION_MS);
+    }
+
+    private void expireSession(int brokerId, String reason) {
+        BrokerSession session = getSession(brokerId);
+        session.markExpired();
+        prober.cancelProbe(brokerId);
+        BrokerInfo broker = state.getBroker(brokerId);
+        if (!broker.fenced()) {
+            LOG.info("Fencing broker {} in epoch {}: {}", brokerId, broker.epoch(), reason);
+            writeBroker(broker, broker.directories(), true, broker.shuttingDown());
+            partitions.reconcileBroker(brokerId);
+            session.setRequiredVersion(writer.getWrittenVersion());
+        }
+    }
+
+    private void persistWitnesses() {
+        for (BrokerInfo broker : state.getBrokers()) {
+            if (!getSession(broker.id()).raiseWitnesses(broker.directories()).equals(broker.directories())) {
+                writeBroker(broker, broker.directories(), broker.fenced(), broker.shuttingDown());
+            }
+        }
+    }
+
+    private void writeBroker(
+            BrokerInfo broker, List<BrokerInfo.Directory> directories, boolean fenced, boolean shuttingDown) {
+        MetadataRecord.Broker registration = state.getRegistration(broker.id());
+        BrokerInfo changed = new BrokerInfo(
+                broker.id(),
+                broker.epoch(),
+                broker.rack(),
+                broker.listeners(),
+                broker.internalEndpoint(),
+                broker.shardCount(),
+                getSession(broker.id()).raiseWitnesses(directories),
+                fenced,
+                shuttingDown);
+        writer.writeRecord(
+                new MetadataRecord.Broker(changed, registration.incarnationId(), registration.retiredDirectories()));
+    }
+
+    /** A deletion is answered without the fenced brokers, so they must apply it before clients are sent to them again. */
+    public void requireWrittenVersionForUnfencing() {
+        sessions.values().forEach(session -> session.setRequiredVersion(writer.getWrittenVersion()));
+    }
+
+    /** Returns the minimum over the unfenced brokers, or {@link Long#MAX_VALUE} if there is none. */
+    public long getLowestAppliedVersion() {
+        long lowestVersion = Long.MAX_VALUE;
+        for (BrokerInfo broker : state.getBrokers()) {
+            if (!broker.fenced()) {
+                lowestVersion = Math.min(lowestVersion, getSession(broker.id()).getAppliedVersion());
+            }
+        }
+        return lowestVersion;
+    }
+
+    public List<DescribeQuorumRequest.BrokerSession> describeSessions() {
+        List<DescribeQuorumRequest.BrokerSession> descriptions = new ArrayList<>();
+        sessions.forEach((brokerId, session) -> descriptions.add(new DescribeQuorumRequest.BrokerSession(
+                brokerId, state.getBroker(brokerId).fenced(), session.getAppliedVersion(), session.getSilenceMs())));
+        return descriptions;
+    }
+
+    public void close() {
+        prober.close();
+    }
+}

@@ -1,0 +1,100 @@
+package io.runflat.controller.broker;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.metadata.BrokerInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the active controller has heard from one incarnation of a broker. Not in the log. */
+public final class BrokerSession {
+    /** Halves the remembered gap in about 14 heartbeats. */
+    private static final double PEAK_GAP_DECAY = 0.95;
+
+    private final Map<DirectoryId, Long> durableSequences = new HashMap<>();
+    private boolean expired;
+    private boolean processEnded;
+    private long silenceMs;
+    private long peakGapMs;
+    private long liveMs;
+    private long appliedVersion;
+    private long requiredVersion;
+
+    BrokerSession(boolean expired, long requiredVersion) {
+        this.expired = expired;
+        this.requiredVersion = requiredVersion;
+    }
+
+    void recordHeartbeat(Heartbeat.BrokerStatus status) {
+        peakGapMs = Math.max(expired ? 0 : silenceMs, (long) (peakGapMs * PEAK_GAP_DECAY));
+        silenceMs = 0;
+        expired = false;
+        processEnded = false;
+        appliedVersion = Math.max(appliedVersion, status.appliedVersion());
+        for (DirectoryStatus directory : status.directories()) {
+            durableSequences.merge(directory.id(), directory.durableSequence(), Math::max);
+        }
+    }
+
+    void advanceTime(long elapsedMs) {
+        silenceMs += elapsedMs;
+        liveMs = expired ? 0 : liveMs + elapsedMs;
+    }
+
+    void markExpired() {
+        expired = true;
+    }
+
+    public boolean isExpired() {
+        return expired;
+    }
+
+    void markProcessEnded() {
+        processEnded = true;
+    }
+
+    /** Returns whether a probe has shown that the broker is not merely unreachable. */
+    public boolean hasProcessEnded() {
+        return processEnded;
+    }
+
+    long getSilenceMs() {
+        return silenceMs;
+    }
+
+    /** The longest recent time without a heartbeat, the current one included. */
+    long getLongestGapMs() {
+        return Math.max(silenceMs, peakGapMs);
+    }
+
+    /** The time since the session was created or was last expired. */
+    long getLiveMs() {
+        return liveMs;
+    }
+
+    public long getAppliedVersion() {
+        return appliedVersion;
+    }
+
+    /** Sets the version that the broker must apply before it is unfenced. */
+    void setRequiredVersion(long version) {
+        requiredVersion = version;
+    }
+
+    boolean hasAppliedRequiredVersion() {
+        return appliedVersion >= requiredVersion;
+    }
+
+    /** Returns {@code directories} with each witness raised to the highest reported sequence number. */
+    List<BrokerInfo.Directory> raiseWitnesses(List<BrokerInfo.Directory> directories) {
+        return directories.stream()
+                .map(directory -> new BrokerInfo.Directory(
+                        directory.id(),
+                        directory.health(),
+                        Math.max(directory.witnessSequence(), durableSequences.getOrDefault(directory.id(), 0L)),
+                        directory.damagedPartitions()))
+                .toList();
+    }
+}

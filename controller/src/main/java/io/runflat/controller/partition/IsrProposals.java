@@ -1,0 +1,137 @@
+package io.runflat.controller.partition;
+
+import static io.runflat.controller.protocol.ControllerError.INELIGIBLE_REPLICA;
+import static io.runflat.controller.protocol.ControllerError.INVALID_REQUEST;
+import static io.runflat.controller.protocol.ControllerError.NONE;
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryId;
+import io.runflat.controller.protocol.AlterPartitionsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Validates and applies the proposals of partition leaders. */
+public final class IsrProposals {
+    private final MetadataState state;
+    private final PartitionControl partitions;
+
+    public IsrProposals(MetadataState state, PartitionControl partitions) {
+        this.state = state;
+        this.partitions = partitions;
+    }
+
+    public AlterPartitionsRequest.Response alterPartitions(AlterPartitionsRequest request) {
+        if (!EpochChecks.isCurrentIncarnation(state, request.brokerId(), request.brokerEpoch())) {
+            CodeProbes.recordHit("controller.proposal_with_stale_broker_epoch");
+            return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
+        }
+        List<ControllerError> errors = new ArrayList<>(request.proposals().size());
+        for (Proposal proposal : request.proposals()) {
+            errors.add(applyProposal(request.brokerId(), proposal));
+        }
+        return new AlterPartitionsRequest.Response(errors);
+    }
+
+    private ControllerError applyProposal(int brokerId, Proposal proposal) {
+        PartitionInfo partition = state.findPartition(proposal.partitionId());
+        if (partition == null) {
+            CodeProbes.recordHit("controller.proposal_for_deleted_topic");
+            return ControllerError.UNKNOWN_TOPIC_ID;
+        }
+        if (proposal.leaderEpoch() != partition.leaderEpoch()) {
+            CodeProbes.recordHit("controller.proposal_with_stale_leader_epoch");
+            return ControllerError.STALE_LEADER_EPOCH;
+        }
+        if (proposal.partitionEpoch() != partition.partitionEpoch()) {
+            CodeProbes.recordHit("controller.proposal_with_stale_partition_epoch");
+            return ControllerError.STALE_PARTITION_EPOCH;
+        }
+        if (brokerId != partition.leader() || !isWellFormed(proposal, partition)) {
+            return INVALID_REQUEST;
+        }
+        PartitionChange change = new PartitionChange(partition);
+        ControllerError error = switch (proposal.action()) {
+            case CHANGE_ISR -> changeIsr(proposal, change);
+            case COMPLETE_HANDOVER -> completeHandover(change);
+            case COMPLETE_REASSIGNMENT -> completeReassignment(proposal, change);
+            case CONFIRM_MIN_INSYNC_REPLICAS -> {
+                change.confirmMinInsyncReplicas();
+                yield NONE;
+            }
+        };
+        if (error == NONE) {
+            change.requireEpochIncrease();
+            partitions.writeChange(proposal.partitionId(), change);
+        }
+        return error;
+    }
+
+    /** The ISR has distinct replicas, each new member has one admission, and only {@code CHANGE_ISR} admits. */
+    private static boolean isWellFormed(Proposal proposal, PartitionInfo partition) {
+        List<Integer> isr = proposal.isr();
+        List<Integer> added = isr.stream()
+                .filter(id -> !partition.isr().contains(id))
+                .sorted()
+                .toList();
+        List<Integer> admitted =
+                proposal.admissions().stream().map(Admission::brokerId).sorted().toList();
+        return partition.replicas().containsAll(isr)
+                && isr.stream().distinct().count() == isr.size()
+                && added.equals(admitted)
+                && (added.isEmpty() || proposal.action() == AlterPartitionsRequest.Action.CHANGE_ISR);
+    }
+
+    private ControllerError changeIsr(Proposal proposal, PartitionChange change) {
+        PartitionInfo partition = change.getPrevious();
+        boolean removesMember = !proposal.isr().containsAll(partition.isr());
+        if (!proposal.isr().contains(partition.leader())
+                || (removesMember && proposal.isr().size() < partition.minInsyncReplicas())) {
+            return INVALID_REQUEST;
+        }
+        for (Admission admission : proposal.admissions()) {
+            if (!EpochChecks.isCurrentIncarnation(state, admission.brokerId(), admission.brokerEpoch())
+                    || !partition.canAdmit(
+                            state.getBroker(admission.brokerId()), admission.directoryId(), state::findBroker)) {
+                CodeProbes.recordHit("controller.ineligible_admission");
+                return INELIGIBLE_REPLICA;
+            }
+            change.setDirectoryId(admission.brokerId(), admission.directoryId());
+        }
+        change.setIsr(proposal.isr());
+        return NONE;
+    }
+
+    /** The policy has kept the target available, or the partition epoch would have changed. */
+    private static ControllerError completeHandover(PartitionChange change) {
+        if (change.getHandoverTarget() == NO_BROKER) {
+            return INVALID_REQUEST;
+        }
+        change.setLeader(change.getHandoverTarget());
+        return NONE;
+    }
+
+    private ControllerError completeReassignment(Proposal proposal, PartitionChange change) {
+        PartitionInfo partition = change.getPrevious();
+        List<Integer> targetReplicas = partition.targetReplicas();
+        if (targetReplicas.isEmpty()
+                || !targetReplicas.containsAll(proposal.isr())
+                || proposal.isr().size() < partition.minInsyncReplicas()
+                || targetReplicas.stream().map(partition::getDirectoryId).anyMatch(DirectoryId.NONE::equals)) {
+            return INVALID_REQUEST;
+        }
+        if (partition.isReassignmentAwaitingRepair(proposal.partitionId(), state::findBroker)) {
+            CodeProbes.recordHit("controller.reassignment_waits_for_repair");
+            return INELIGIBLE_REPLICA;
+        }
+        change.setIsr(proposal.isr());
+        change.setReplicas(targetReplicas, List.of(), List.of());
+        return partitions.getPolicy().findBestIsrMember(change) == NO_BROKER ? INELIGIBLE_REPLICA : NONE;
+    }
+}

@@ -1,0 +1,84 @@
+package io.runflat.controller.partition;
+
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.metadata.MetadataState;
+import java.util.List;
+
+/**
+ * Fits the leader, the handover and the ISR of a partition to the condition of its replicas. It only picks from the ISR
+ * and only removes from it, which is always safe because every ISR member holds all committed records.
+ */
+final class LeadershipPolicy {
+    private final MetadataState state;
+
+    LeadershipPolicy(MetadataState state) {
+        this.state = state;
+    }
+
+    /** Leaves the partition without a leader, which starts a recovery election, if no ISR member is available. */
+    void applyPolicy(PartitionChange change) {
+        if (getCondition(change, change.getLeader()) == ReplicaCondition.UNAVAILABLE) {
+            change.setLeader(findBestIsrMember(change));
+        }
+        if (change.getLeader() != NO_BROKER) {
+            shrinkIsr(change);
+            updateHandover(change);
+        }
+    }
+
+    /** A broker outside the ISR, or {@code NO_BROKER}, counts as unavailable. */
+    ReplicaCondition getCondition(PartitionChange change, int brokerId) {
+        return change.getIsr().contains(brokerId)
+                ? ReplicaCondition.evaluate(state.getBroker(brokerId), change.getDirectoryId(brokerId))
+                : ReplicaCondition.UNAVAILABLE;
+    }
+
+    /** Returns the available ISR member in the best condition, or {@code NO_BROKER}. */
+    int findBestIsrMember(PartitionChange change) {
+        int best = NO_BROKER;
+        for (int brokerId : change.getLeaderPreference()) {
+            if (getCondition(change, brokerId).isBetterThan(getCondition(change, best))) {
+                best = brokerId;
+            }
+        }
+        return best;
+    }
+
+    /** Removes unhealthy followers, the worst first, while more than the minimum remain. */
+    private void shrinkIsr(PartitionChange change) {
+        while (change.getIsr().size() > change.getMinInsyncReplicas()) {
+            int worst = NO_BROKER;
+            ReplicaCondition worstCondition = ReplicaCondition.HEALTHY;
+            for (int brokerId : change.getIsr()) {
+                ReplicaCondition condition = getCondition(change, brokerId);
+                if (brokerId != change.getLeader() && worstCondition.isBetterThan(condition)) {
+                    worst = brokerId;
+                    worstCondition = condition;
+                }
+            }
+            if (worst == NO_BROKER) {
+                return;
+            }
+            change.removeFromIsr(worst);
+        }
+    }
+
+    /** Keeps a handover to a healthy replica. Otherwise there is one if a replica is better than the leader or replaces it. */
+    private void updateHandover(PartitionChange change) {
+        if (getCondition(change, change.getHandoverTarget()) != ReplicaCondition.HEALTHY) {
+            int best = findBestIsrMember(change);
+            boolean isImprovement = getCondition(change, best).isBetterThan(getCondition(change, change.getLeader()));
+            change.setHandoverTarget(isImprovement || canReplaceRemovedLeader(change, best) ? best : NO_BROKER);
+        }
+    }
+
+    /** A leader that a reassignment drops hands over first, so that no append is in doubt when its replica closes. */
+    private boolean canReplaceRemovedLeader(PartitionChange change, int successor) {
+        List<Integer> targetReplicas = change.getTargetReplicas();
+        return targetReplicas.contains(successor)
+                && !targetReplicas.contains(change.getLeader())
+                && change.getIsr().containsAll(targetReplicas)
+                && getCondition(change, successor) == ReplicaCondition.HEALTHY;
+    }
+}

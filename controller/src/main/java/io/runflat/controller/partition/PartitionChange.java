@@ -1,0 +1,181 @@
+package io.runflat.controller.partition;
+
+import static io.runflat.common.Checks.checkState;
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.metadata.PartitionInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The next state of a partition while it is being decided. {@link #build} derives the epochs. */
+public final class PartitionChange {
+    private final PartitionInfo previous;
+    private List<Integer> replicas;
+    private List<DirectoryId> directories;
+    private List<Integer> targetReplicas;
+    private List<Integer> addingReplicas;
+    private List<Integer> isr;
+    private int leader;
+    private int minInsyncReplicas;
+    private int recoveryMinInsyncReplicas;
+    private int handoverTarget;
+    private boolean forcedElection;
+    private boolean epochIncreaseRequired;
+
+    public PartitionChange(PartitionInfo previous) {
+        this.previous = previous;
+        this.replicas = previous.replicas();
+        this.directories = previous.directories();
+        this.targetReplicas = previous.targetReplicas();
+        this.addingReplicas = previous.addingReplicas();
+        this.isr = previous.isr();
+        this.leader = previous.leader();
+        this.minInsyncReplicas = previous.minInsyncReplicas();
+        this.recoveryMinInsyncReplicas = previous.recoveryMinInsyncReplicas();
+        this.handoverTarget = previous.handoverTarget();
+    }
+
+    PartitionInfo getPrevious() {
+        return previous;
+    }
+
+    /** Returns the replicas in order of preference for leadership: those that a reassignment keeps come first. */
+    List<Integer> getLeaderPreference() {
+        if (targetReplicas.isEmpty()) {
+            return replicas;
+        }
+        List<Integer> preference = new ArrayList<>(targetReplicas);
+        replicas.stream().filter(id -> !targetReplicas.contains(id)).forEach(preference::add);
+        return preference;
+    }
+
+    /** Returns the smaller of the replica counts before and after the current reassignment. */
+    int getStableReplicaCount() {
+        int originalCount = replicas.size() - addingReplicas.size();
+        return targetReplicas.isEmpty() ? originalCount : Math.min(originalCount, targetReplicas.size());
+    }
+
+    DirectoryId getDirectoryId(int brokerId) {
+        int index = replicas.indexOf(brokerId);
+        return index < 0 ? DirectoryId.NONE : directories.get(index);
+    }
+
+    void setDirectoryId(int brokerId, DirectoryId directoryId) {
+        List<DirectoryId> changed = new ArrayList<>(directories);
+        changed.set(replicas.indexOf(brokerId), directoryId);
+        directories = List.copyOf(changed);
+    }
+
+    /**
+     * A follower that committed more than a forced leader discards its whole log, so it must not count as a copy of
+     * the surviving records until it is admitted again.
+     */
+    void revokeFollowerDirectories() {
+        for (int brokerId : replicas) {
+            if (brokerId != leader && !getDirectoryId(brokerId).equals(DirectoryId.NONE)) {
+                setDirectoryId(brokerId, DirectoryId.REVOKED);
+            }
+        }
+    }
+
+    /** Keeps the directory of each remaining replica. */
+    void setReplicas(List<Integer> newReplicas, List<Integer> newTargetReplicas, List<Integer> newAddingReplicas) {
+        directories = newReplicas.stream().map(this::getDirectoryId).toList();
+        replicas = List.copyOf(newReplicas);
+        targetReplicas = List.copyOf(newTargetReplicas);
+        addingReplicas = List.copyOf(newAddingReplicas);
+    }
+
+    List<Integer> getTargetReplicas() {
+        return targetReplicas;
+    }
+
+    List<Integer> getIsr() {
+        return isr;
+    }
+
+    /** A leader that is not in {@code newIsr} loses its leadership. */
+    void setIsr(List<Integer> newIsr) {
+        isr = List.copyOf(newIsr);
+        if (!isr.contains(leader)) {
+            setLeader(NO_BROKER);
+        }
+    }
+
+    void removeFromIsr(int brokerId) {
+        setIsr(isr.stream().filter(id -> id != brokerId).toList());
+    }
+
+    int getLeader() {
+        return leader;
+    }
+
+    /** Also ends any handover. */
+    void setLeader(int newLeader) {
+        leader = newLeader;
+        handoverTarget = NO_BROKER;
+    }
+
+    int getHandoverTarget() {
+        return handoverTarget;
+    }
+
+    void setHandoverTarget(int brokerId) {
+        handoverTarget = brokerId;
+    }
+
+    int getMinInsyncReplicas() {
+        return minInsyncReplicas;
+    }
+
+    void setMinInsyncReplicas(int count) {
+        minInsyncReplicas = count;
+    }
+
+    void confirmMinInsyncReplicas() {
+        recoveryMinInsyncReplicas = minInsyncReplicas;
+    }
+
+    void markForcedElection() {
+        forcedElection = true;
+    }
+
+    /** Raises the partition epoch even if nothing else changes. */
+    void requireEpochIncrease() {
+        epochIncreaseRequired = true;
+    }
+
+    boolean hasChanges() {
+        return epochIncreaseRequired
+                || !createPartition(previous.partitionEpoch()).equals(previous);
+    }
+
+    PartitionInfo build() {
+        checkState(replicas.containsAll(isr), "ISR is not a subset of the replicas", isr, replicas);
+        checkState(leader == NO_BROKER || isr.contains(leader), "Leader is not in the ISR", leader, isr);
+        return createPartition(previous.partitionEpoch() + 1);
+    }
+
+    private PartitionInfo createPartition(int partitionEpoch) {
+        boolean recovering = leader == NO_BROKER;
+        int leaderEpoch = previous.leaderEpoch() + (leader == previous.leader() ? 0 : 1);
+        // No record can rely on a lower minimum until there is a leader.
+        int recoveryMinimum =
+                recovering ? recoveryMinInsyncReplicas : Math.min(recoveryMinInsyncReplicas, minInsyncReplicas);
+        return new PartitionInfo(
+                replicas,
+                directories,
+                targetReplicas,
+                isr,
+                leader,
+                leaderEpoch,
+                partitionEpoch,
+                minInsyncReplicas,
+                recoveryMinimum,
+                handoverTarget,
+                recovering,
+                forcedElection ? leaderEpoch : previous.forcedElectionEpoch(),
+                addingReplicas);
+    }
+}

@@ -1,0 +1,159 @@
+package io.runflat.controller.partition;
+
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The only writer of partition records. Every change passes through the {@link LeadershipPolicy}, so each partition
+ * conforms to it at every version. Also ends the handovers that a leader does not complete in time.
+ */
+public final class PartitionControl {
+    private static final long HANDOVER_TIMEOUT_MS = 300;
+
+    /** A leader spreads simultaneous handovers over this time, so all but the first get a longer timeout. */
+    private static final long HANDOVER_PACING_MS = 300;
+
+    /** The timeout runs once {@code version}, which asks the leader to drain, has committed. */
+    private static final class Handover {
+        private final long version;
+        private long remainingMs;
+
+        Handover(long version, boolean isFirst) {
+            this.version = version;
+            this.remainingMs = HANDOVER_TIMEOUT_MS + (isFirst ? 0 : HANDOVER_PACING_MS);
+        }
+    }
+
+    private final MetadataWriter writer;
+    private final MetadataState state;
+    private final LeadershipPolicy policy;
+    private final Map<PartitionId, Handover> handovers = new LinkedHashMap<>();
+
+    public PartitionControl(MetadataWriter writer) {
+        this.writer = writer;
+        this.state = writer.getState();
+        this.policy = new LeadershipPolicy(state);
+        state.forEachPartition((partitionId, partition) -> {
+            if (partition.handoverTarget() != NO_BROKER) {
+                handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty()));
+            }
+        });
+    }
+
+    LeadershipPolicy getPolicy() {
+        return policy;
+    }
+
+    /** Every replica starts intact and in the ISR, since an empty log holds all committed records. */
+    public void createPartition(PartitionId partitionId, List<Integer> replicas, List<DirectoryId> directories) {
+        int minInsyncReplicas = getTopicConfig(partitionId).getMinInsyncReplicas(replicas.size());
+        // The first change elects the leader and raises both epochs to their initial values.
+        PartitionInfo leaderless = new PartitionInfo(
+                replicas,
+                directories,
+                List.of(),
+                replicas,
+                NO_BROKER,
+                state.getInitialLeaderEpoch() - 1,
+                /* partitionEpoch= */ -1,
+                minInsyncReplicas,
+                minInsyncReplicas,
+                NO_BROKER,
+                /* recovering= */ false,
+                /* forcedElectionEpoch= */ -1,
+                List.of());
+        writeChange(partitionId, new PartitionChange(leaderless));
+    }
+
+    /** Writes nothing if the result equals the current state. */
+    public void writeChange(PartitionId partitionId, PartitionChange change) {
+        change.setMinInsyncReplicas(getTopicConfig(partitionId).getMinInsyncReplicas(change.getStableReplicaCount()));
+        policy.applyPolicy(change);
+        if (!change.hasChanges()) {
+            return;
+        }
+        PartitionInfo previous = change.getPrevious();
+        PartitionInfo next = change.build();
+        writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
+        countChanges(previous, next);
+        if (next.handoverTarget() == NO_BROKER) {
+            handovers.remove(partitionId);
+        } else if (previous.handoverTarget() == NO_BROKER || previous.leader() != next.leader()) {
+            handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty()));
+        }
+        if (next.recovering() && !previous.recovering()) {
+            CodeProbes.recordHit("controller.recovery_started");
+        }
+    }
+
+    private static void countChanges(PartitionInfo previous, PartitionInfo next) {
+        if (!next.isr().containsAll(previous.isr())) {
+            CodeProbes.recordHit("controller.isr_shrunk");
+        }
+        if (!previous.isr().containsAll(next.isr())) {
+            CodeProbes.recordHit("controller.isr_expanded");
+        }
+        boolean isNewPartition = previous.partitionEpoch() < 0;
+        if (next.leader() != previous.leader() && !isNewPartition) {
+            CodeProbes.recordHit("controller.leader_changed");
+        }
+    }
+
+    /** Called after the broker's condition changed. */
+    public void reconcileBroker(int brokerId) {
+        state.forEachPartition((partitionId, partition) -> {
+            if (partition.isr().contains(brokerId)) {
+                writeChange(partitionId, new PartitionChange(partition));
+            }
+        });
+    }
+
+    /** A restarted broker has lost what was only in its memory, so it leaves even an ISR of which it is the last member. */
+    public void removeFromAllIsrs(int brokerId) {
+        state.forEachPartition((partitionId, partition) -> {
+            if (partition.isr().contains(brokerId)) {
+                PartitionChange change = new PartitionChange(partition);
+                change.removeFromIsr(brokerId);
+                writeChange(partitionId, change);
+            }
+        });
+    }
+
+    public void advanceTime(long elapsedMs) {
+        List<PartitionId> expired = new ArrayList<>();
+        handovers.forEach((partitionId, handover) -> {
+            if (handover.version <= writer.getCommittedVersion()) {
+                handover.remainingMs -= elapsedMs;
+            }
+            if (handover.remainingMs <= 0) {
+                expired.add(partitionId);
+            }
+        });
+        for (PartitionId partitionId : expired) {
+            handovers.remove(partitionId);
+            PartitionInfo partition = state.findPartition(partitionId);
+            if (partition != null) {
+                CodeProbes.recordHit("controller.handover_timed_out");
+                PartitionChange change = new PartitionChange(partition);
+                change.setLeader(partition.handoverTarget());
+                writeChange(partitionId, change);
+            }
+        }
+    }
+
+    private TopicConfig getTopicConfig(PartitionId partitionId) {
+        return state.getTopic(partitionId.topicId()).getConfig();
+    }
+}

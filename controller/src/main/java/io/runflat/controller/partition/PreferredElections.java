@@ -1,0 +1,123 @@
+package io.runflat.controller.partition;
+
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.controller.validation.RefusalException;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Hands leadership back to the preferred replicas, on request or in paced batches. A broker's batches start with one
+ * partition and grow, because a restarted JVM interprets its produce and fetch code until that has run for a while.
+ */
+public final class PreferredElections {
+    private static final int MAX_BATCH_SIZE = 50;
+
+    /** A batch grows by one for this many earlier handovers to the same broker. */
+    private static final int HANDOVERS_PER_INCREMENT = 8;
+
+    /** A broker that returns only briefly gets no leadership. */
+    private static final int REQUIRED_LIVE_INTERVALS = 8;
+
+    private final boolean automatic;
+    private final long batchIntervalMs;
+    private final MetadataState state;
+    private final IntToLongFunction brokerLiveMs;
+    private final PartitionControl partitions;
+    private long batchAgeMs;
+
+    /** By broker, since the last batch that had nothing for it. */
+    private final Map<Integer, Integer> earlierHandoverCounts = new HashMap<>();
+
+    /** {@code brokerLiveMs} returns the time since a broker's session started or last expired. */
+    public PreferredElections(
+            boolean automatic,
+            long batchIntervalMs,
+            MetadataState state,
+            IntToLongFunction brokerLiveMs,
+            PartitionControl partitions) {
+        this.automatic = automatic;
+        this.batchIntervalMs = batchIntervalMs;
+        this.state = state;
+        this.brokerLiveMs = brokerLiveMs;
+        this.partitions = partitions;
+    }
+
+    public void advanceTime(long elapsedMs) {
+        batchAgeMs += elapsedMs;
+        if (automatic && batchAgeMs >= batchIntervalMs) {
+            batchAgeMs = 0;
+            startBatch();
+        }
+    }
+
+    private void startBatch() {
+        long requiredLiveMs = REQUIRED_LIVE_INTERVALS * batchIntervalMs;
+        Map<Integer, Integer> handoverCounts = new HashMap<>();
+        state.forEachPartition((partitionId, partition) -> {
+            int preferred = partition.replicas().getFirst();
+            if (preferred != partition.leader()
+                    && partition.handoverTarget() == NO_BROKER
+                    && partition.targetReplicas().isEmpty()
+                    && isHealthyIsrMember(partition, preferred)
+                    && brokerLiveMs.applyAsLong(preferred) >= requiredLiveMs
+                    && handoverCounts.getOrDefault(preferred, 0) < getBatchSize(preferred)) {
+                handoverCounts.merge(preferred, 1, Integer::sum);
+                startHandover(partitionId, partition, preferred);
+            }
+        });
+        earlierHandoverCounts.keySet().retainAll(handoverCounts.keySet());
+        handoverCounts.forEach((brokerId, count) -> earlierHandoverCounts.merge(brokerId, count, Integer::sum));
+    }
+
+    private int getBatchSize(int brokerId) {
+        return Math.min(MAX_BATCH_SIZE, 1 + earlierHandoverCounts.getOrDefault(brokerId, 0) / HANDOVERS_PER_INCREMENT);
+    }
+
+    public ElectLeadersRequest.Result electPreferredLeader(ElectLeadersRequest.Target target, boolean dryRun) {
+        PartitionInfo partition = EpochChecks.requireElectionTarget(state, target);
+        int preferred = partition.replicas().getFirst();
+        if (preferred == partition.leader()) {
+            throw new RefusalException(
+                    ControllerError.ELECTION_NOT_NEEDED, "Preferred replica " + preferred + " leads");
+        }
+        if (!isHealthyIsrMember(partition, preferred)) {
+            throw new RefusalException(
+                    ControllerError.PREFERRED_LEADER_NOT_AVAILABLE,
+                    "Preferred replica " + preferred + " is not a healthy member of the ISR " + partition.isr());
+        }
+        if (!dryRun) {
+            startHandover(target.partitionId(), partition, preferred);
+        }
+        return new ElectLeadersRequest.Result(Outcome.SUCCESS, preferred, false, List.of());
+    }
+
+    public boolean haveHandoversEnded(ElectLeadersRequest request) {
+        return request.targets().stream().allMatch(target -> {
+            PartitionInfo partition = state.findPartition(target.partitionId());
+            return partition == null
+                    || partition.handoverTarget() == NO_BROKER
+                    || partition.leaderEpoch() != target.leaderEpoch();
+        });
+    }
+
+    private boolean isHealthyIsrMember(PartitionInfo partition, int brokerId) {
+        return partition.isr().contains(brokerId)
+                && state.getBroker(brokerId).isAdmissible(partition.getDirectoryId(brokerId));
+    }
+
+    private void startHandover(PartitionId partitionId, PartitionInfo partition, int brokerId) {
+        PartitionChange change = new PartitionChange(partition);
+        change.setHandoverTarget(brokerId);
+        partitions.writeChange(partitionId, change);
+    }
+}

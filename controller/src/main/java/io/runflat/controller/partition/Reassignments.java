@@ -1,0 +1,79 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.EpochChecks;
+import io.runflat.controller.validation.RefusalException;
+import io.runflat.controller.validation.TopicValidation;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Starts, replaces and cancels reassignments.
+ *
+ * <p>A replica that was ever admitted may be one of the durable copies of a committed record, so only the leader can
+ * drop it, once the target replicas hold enough copies. A cancellation is therefore a reassignment to the original
+ * replicas.
+ */
+public final class Reassignments {
+    private final MetadataState state;
+    private final PartitionControl partitions;
+
+    public Reassignments(MetadataState state, PartitionControl partitions) {
+        this.state = state;
+        this.partitions = partitions;
+    }
+
+    public Outcome.Response alterReassignments(AlterReassignmentsRequest request) {
+        return RefusalException.collectOutcomes(
+                request.reassignments(),
+                reassignment -> alterReassignment(reassignment, request.allowReplicationFactorChange()));
+    }
+
+    private void alterReassignment(AlterReassignmentsRequest.Reassignment reassignment, boolean allowFactorChange) {
+        PartitionInfo partition = EpochChecks.requirePartition(state, reassignment.partitionId());
+        List<Integer> originalReplicas = getOriginalReplicas(partition);
+        List<Integer> targetReplicas = reassignment.targetReplicas();
+        if (targetReplicas == null) {
+            if (partition.targetReplicas().isEmpty()) {
+                throw new RefusalException(
+                        ControllerError.NO_REASSIGNMENT_IN_PROGRESS, "The partition is not being reassigned");
+            }
+            targetReplicas = originalReplicas;
+        } else {
+            TopicValidation.checkReplicas(state, targetReplicas, partition.replicas());
+        }
+        if (!allowFactorChange && targetReplicas.size() != originalReplicas.size()) {
+            throw new RefusalException(
+                    ControllerError.INVALID_REPLICATION_FACTOR,
+                    "The reassignment changes the replication factor from " + originalReplicas.size() + " to "
+                            + targetReplicas.size() + ", which the request does not allow");
+        }
+        partitions.writeChange(reassignment.partitionId(), createChange(partition, targetReplicas));
+    }
+
+    public static List<Integer> getOriginalReplicas(PartitionInfo partition) {
+        return partition.replicas().stream()
+                .filter(id -> !partition.addingReplicas().contains(id))
+                .toList();
+    }
+
+    private static PartitionChange createChange(PartitionInfo partition, List<Integer> targetReplicas) {
+        List<Integer> replicas = new ArrayList<>(partition.replicas());
+        replicas.removeIf(id -> partition.getDirectoryId(id).equals(DirectoryId.NONE));
+        PartitionChange change = new PartitionChange(partition);
+        if (replicas.size() == targetReplicas.size() && replicas.containsAll(targetReplicas)) {
+            change.setReplicas(targetReplicas, List.of(), List.of());
+            return change;
+        }
+        targetReplicas.stream().filter(id -> !replicas.contains(id)).forEach(replicas::add);
+        List<Integer> addingReplicas = new ArrayList<>(replicas);
+        addingReplicas.removeAll(getOriginalReplicas(partition));
+        change.setReplicas(replicas, targetReplicas, addingReplicas);
+        return change;
+    }
+}

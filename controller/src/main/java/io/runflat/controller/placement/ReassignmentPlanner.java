@@ -1,0 +1,317 @@
+package io.runflat.controller.placement;
+
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+
+/**
+ * Computes the reassignments that drain a broker or balance the replica counts. A plan depends only on the image, and
+ * treats a reassignment in progress as complete, so planning again resumes interrupted work. Only brokers that are
+ * available and not cordoned receive replicas.
+ */
+public final class ReassignmentPlanner {
+    /** A count within this fraction of the mean is balanced. journal/rebalancing.md has the effect on movement. */
+    private static final double TOLERANCE = 0.05;
+
+    /** A rack conflict outweighs any number of replicas that are not peers. */
+    private static final int RACK_PENALTY = 1 << 8;
+
+    public record Move(PartitionId partitionId, String topic, List<Integer> replicas, List<Integer> targetReplicas) {
+        public List<Integer> getAddedReplicas() {
+            return targetReplicas.stream()
+                    .filter(brokerId -> !replicas.contains(brokerId))
+                    .toList();
+        }
+    }
+
+    private static final class Node {
+        private final int brokerId;
+        private final ArrayDeque<Move> partitions = new ArrayDeque<>();
+        private int leaderCount;
+
+        Node(int brokerId) {
+            this.brokerId = brokerId;
+        }
+
+        int getReplicaCount() {
+            return partitions.size();
+        }
+    }
+
+    private record Pair(int sourceId, int destinationId) {}
+
+    private final int width;
+    private final BrokerRing ring;
+    private final Map<Integer, Integer> ringIndexes = new HashMap<>();
+    private final Map<Integer, BitSet[]> peersByReplicationFactor = new HashMap<>();
+
+    /** The brokers that may receive replicas. */
+    private final Map<Integer, Node> nodes = new TreeMap<>();
+
+    /** One element for every partition. Planning changes {@code targetReplicas} in place. */
+    private final List<Move> partitions = new ArrayList<>();
+
+    private ReassignmentPlanner(ClusterImage image, int width, IntPredicate isExcluded) {
+
+        this.width = width;
+        this.ring = new BrokerRing(image.brokers().values().stream()
+                .filter(broker ->
+                        !isExcluded.test(broker.id()) && !image.overrides().isCordoned(broker.id()))
+                .toList());
+        for (BrokerInfo broker : ring.getBrokers()) {
+            ringIndexes.put(broker.id(), ringIndexes.size());
+            if (ReplicaPlacer.isAvailable(broker)) {
+                nodes.put(broker.id(), new Node(broker.id()));
+            }
+        }
+        for (TopicInfo topic : image.topics().values()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                List<Integer> replicas = getFinalReplicas(topic.partitions().get(index));
+                partitions.add(new Move(
+                        new PartitionId(topic.id(), index), topic.name(), replicas, new ArrayList<>(replicas)));
+            }
+        }
+        // Every topic then contributes to the moves in proportion to its partition count, and each broker gives up
+        // different partitions.
+        Random random = new Random(image.formationId());
+        Collections.shuffle(partitions, random);
+        Map<Integer, List<Move>> partitionsByBroker = new TreeMap<>();
+        for (Move partition : partitions) {
+            partition.replicas().stream()
+                    .filter(nodes::containsKey)
+                    .forEach(brokerId -> partitionsByBroker
+                            .computeIfAbsent(brokerId, _ -> new ArrayList<>())
+                            .add(partition));
+        }
+        partitionsByBroker.forEach((brokerId, brokerPartitions) -> {
+            Collections.shuffle(brokerPartitions, random);
+            getNode(brokerId).partitions.addAll(brokerPartitions);
+        });
+    }
+
+    /** Returns the replicas that the partition has once any reassignment in progress is complete. */
+    public static List<Integer> getFinalReplicas(PartitionInfo partition) {
+        return partition.targetReplicas().isEmpty() ? partition.replicas() : partition.targetReplicas();
+    }
+
+    /**
+     * Replaces every replica of {@code brokerId}, and moves no other.
+     *
+     * @throws IllegalArgumentException with a message for the user if a replica has no destination
+     */
+    public static List<Move> planDrain(ClusterImage image, int width, int brokerId) {
+        ReassignmentPlanner planner = new ReassignmentPlanner(image, width, id -> id == brokerId);
+        planner.replaceReplicas(id -> id == brokerId);
+        return planner.collectMoves();
+    }
+
+    /**
+     * Drains the cordoned brokers, resolves rack conflicts, and balances the replicas and then the preferred leaders.
+     *
+     * @throws IllegalArgumentException with a message for the user if a replica has no destination
+     */
+    public static List<Move> planRebalance(ClusterImage image, int width) {
+        ReassignmentPlanner planner = new ReassignmentPlanner(image, width, _ -> false);
+        planner.replaceReplicas(image.overrides()::isCordoned);
+        planner.partitions.forEach(planner::resolveRackConflicts);
+        planner.balanceReplicas(true);
+        planner.balanceReplicas(false);
+        planner.balanceLeaders();
+        return planner.collectMoves();
+    }
+
+    private List<Move> collectMoves() {
+        return partitions.stream()
+                .filter(move -> !move.replicas().equals(move.targetReplicas()))
+                .toList();
+    }
+
+    private void replaceReplicas(IntPredicate isSource) {
+        for (Move partition : partitions) {
+            for (int sourceId : partition.replicas()) {
+                if (isSource.test(sourceId)) {
+                    moveReplica(partition, sourceId, selectDestination(partition, sourceId));
+                }
+            }
+        }
+    }
+
+    private void resolveRackConflicts(Move partition) {
+        for (int sourceId : List.copyOf(partition.targetReplicas()).reversed()) {
+            int conflictCount = computePenalty(partition, sourceId, sourceId) / RACK_PENALTY;
+            if (conflictCount > 0 && !partition.targetReplicas().containsAll(nodes.keySet())) {
+                Node destination = selectDestination(partition, sourceId);
+                if (computePenalty(partition, sourceId, destination.brokerId) / RACK_PENALTY < conflictCount) {
+                    if (nodes.containsKey(sourceId)) {
+                        getNode(sourceId).partitions.remove(partition);
+                    }
+                    moveReplica(partition, sourceId, destination);
+                }
+            }
+        }
+    }
+
+    private Node selectDestination(Move partition, int sourceId) {
+        return nodes.values().stream()
+                .filter(node -> !partition.targetReplicas().contains(node.brokerId))
+                .min(Comparator.<Node>comparingInt(node -> computePenalty(partition, sourceId, node.brokerId))
+                        .thenComparingInt(Node::getReplicaCount))
+                .orElseThrow(() -> new IllegalArgumentException("The replica of " + partition.topic() + "-"
+                        + partition.partitionId().index() + " on broker " + sourceId
+                        + " has no destination: the partition needs "
+                        + partition.replicas().size()
+                        + " brokers, and only " + nodes.keySet() + " are available and not cordoned"));
+    }
+
+    /** Each move lowers the sum of the squared counts, so the loop ends. */
+    private void balanceReplicas(boolean keepsPeers) {
+        double meanCount = computeMean(Node::getReplicaCount);
+        Set<Pair> exhaustedPairs = new HashSet<>();
+        boolean hasMoved = true;
+        while (hasMoved) {
+            hasMoved = moveOneReplica(meanCount, keepsPeers, exhaustedPairs);
+        }
+    }
+
+    private boolean moveOneReplica(double meanCount, boolean keepsPeers, Set<Pair> exhaustedPairs) {
+        List<Node> ascending = nodes.values().stream()
+                .sorted(Comparator.comparingInt(Node::getReplicaCount))
+                .toList();
+        for (Node destination : ascending) {
+            for (Node source : ascending.reversed()) {
+                if (!isImbalanced(source.getReplicaCount(), destination.getReplicaCount(), meanCount)) {
+                    break;
+                }
+                Pair pair = new Pair(source.brokerId, destination.brokerId);
+                if (!exhaustedPairs.contains(pair) && moveAnyReplica(source, destination, keepsPeers)) {
+                    return true;
+                }
+                exhaustedPairs.add(pair);
+            }
+        }
+        return false;
+    }
+
+    /** Rotates the source's partitions, so that the next search continues after those that were rejected. */
+    private boolean moveAnyReplica(Node source, Node destination, boolean keepsPeers) {
+        for (int remaining = source.getReplicaCount(); remaining > 0; remaining--) {
+            Move partition = source.partitions.remove();
+            if (!partition.targetReplicas().contains(destination.brokerId)) {
+                int current = computePenalty(partition, source.brokerId, source.brokerId);
+                int changed = computePenalty(partition, source.brokerId, destination.brokerId);
+                if (changed / RACK_PENALTY <= current / RACK_PENALTY && (!keepsPeers || changed % RACK_PENALTY == 0)) {
+                    moveReplica(partition, source.brokerId, destination);
+                    if (changed % RACK_PENALTY > 0) {
+                        moveOtherReplicas(partition, destination);
+                    }
+                    return true;
+                }
+            }
+            source.partitions.add(partition);
+        }
+        return false;
+    }
+
+    /** Follows a replica that has left its peers with the other replicas, as far as that also improves the balance. */
+    private void moveOtherReplicas(Move partition, Node first) {
+        List<Integer> movedIds = new ArrayList<>(List.of(first.brokerId));
+        Move moved = new Move(partition.partitionId(), partition.topic(), partition.replicas(), movedIds);
+        for (int sourceId : List.copyOf(partition.targetReplicas())) {
+            Node source = nodes.get(sourceId);
+            if (source == null || movedIds.contains(sourceId)) {
+                continue;
+            }
+            int conflictCount = computePenalty(partition, sourceId, sourceId) / RACK_PENALTY;
+            nodes.values().stream()
+                    .filter(node -> node.getReplicaCount() + 2 <= source.getReplicaCount()
+                            && !partition.targetReplicas().contains(node.brokerId)
+                            && computePenalty(moved, sourceId, node.brokerId) == 0
+                            && computePenalty(partition, sourceId, node.brokerId) / RACK_PENALTY <= conflictCount)
+                    .min(Comparator.comparingInt(Node::getReplicaCount))
+                    .ifPresent(destination -> {
+                        source.partitions.remove(partition);
+                        moveReplica(partition, sourceId, destination);
+                        movedIds.add(destination.brokerId);
+                    });
+        }
+    }
+
+    private static void moveReplica(Move partition, int sourceId, Node destination) {
+        Collections.replaceAll(partition.targetReplicas(), sourceId, destination.brokerId);
+        destination.partitions.add(partition);
+    }
+
+    /** Only reorders replicas, which copies no data. */
+    private void balanceLeaders() {
+        List<List<Integer>> assignments = partitions.stream()
+                .map(Move::targetReplicas)
+                .filter(replicas -> nodes.containsKey(replicas.getFirst()))
+                .toList();
+        assignments.forEach(replicas -> getNode(replicas.getFirst()).leaderCount++);
+        double meanCount = computeMean(node -> node.leaderCount);
+        boolean hasChanged = true;
+        while (hasChanged) {
+            hasChanged = false;
+            for (List<Integer> replicas : assignments) {
+                Node leader = getNode(replicas.getFirst());
+                Node successor = replicas.stream()
+                        .filter(nodes::containsKey)
+                        .map(this::getNode)
+                        .min(Comparator.comparingInt(node -> node.leaderCount))
+                        .orElseThrow();
+                if (isImbalanced(leader.leaderCount, successor.leaderCount, meanCount)) {
+                    Collections.swap(replicas, 0, replicas.indexOf(successor.brokerId));
+                    leader.leaderCount--;
+                    successor.leaderCount++;
+                    hasChanged = true;
+                }
+            }
+        }
+    }
+
+    private static boolean isImbalanced(int sourceCount, int destinationCount, double meanCount) {
+        return sourceCount - destinationCount >= 2
+                && (sourceCount > meanCount * (1 + TOLERANCE) || destinationCount < meanCount * (1 - TOLERANCE));
+    }
+
+    private double computeMean(ToIntFunction<Node> getCount) {
+        return nodes.values().stream().mapToInt(getCount).average().orElse(0);
+    }
+
+    /** Rates {@code candidateId} as the replacement of {@code sourceId}, against the replicas that remain. */
+    private int computePenalty(Move partition, int sourceId, int candidateId) {
+        BitSet[] peers = peersByReplicationFactor.computeIfAbsent(
+                partition.replicas().size(), factor -> ring.computePeers(width, factor));
+        int candidateIndex = Objects.requireNonNull(ringIndexes.get(candidateId));
+        int penalty = 0;
+        for (int brokerId : partition.targetReplicas()) {
+            Integer index = ringIndexes.get(brokerId);
+            if (brokerId != sourceId && index != null) {
+                penalty += ring.haveSameRack(index, candidateIndex) ? RACK_PENALTY : 0;
+                penalty += peers[index].get(candidateIndex) ? 0 : 1;
+            }
+        }
+        return penalty;
+    }
+
+    private Node getNode(int brokerId) {
+        return Objects.requireNonNull(nodes.get(brokerId), "Broker cannot receive replicas");
+    }
+}

@@ -1,0 +1,68 @@
+package io.runflat.controller.service;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.EventLoop;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the heartbeat connections, which no snapshot or large request can delay. */
+public final class HeartbeatService {
+    private final InboundConnections<Client> clients = new InboundConnections<>();
+    private final Function<Heartbeat, ControllerStatus> heartbeatHandler;
+    private final Consumer<Heartbeat.BrokerStatus> disconnectHandler;
+
+    public HeartbeatService(
+            Function<Heartbeat, ControllerStatus> heartbeatHandler,
+            Consumer<Heartbeat.BrokerStatus> disconnectHandler) {
+        this.heartbeatHandler = heartbeatHandler;
+        this.disconnectHandler = disconnectHandler;
+    }
+
+    public void start(Transport transport, EventLoop loop) {
+        clients.start(transport, ControllerServices.HEARTBEATS, loop, Client::new);
+    }
+
+    public void broadcastStatus(ControllerStatus status) {
+        clients.getListeners().forEach(client -> client.sendStatus(status));
+    }
+
+    public void close() {
+        clients.close();
+    }
+
+    private final class Client implements ConnectionListener {
+        private final Connection connection;
+        private Heartbeat.@Nullable BrokerStatus broker;
+
+        Client(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) {
+            Heartbeat heartbeat = Heartbeat.CODEC.decode(message);
+            broker = heartbeat.broker();
+            sendStatus(heartbeatHandler.apply(heartbeat));
+        }
+
+        @Override
+        public void onClosed(CloseCause cause) {
+            if (broker != null) {
+                disconnectHandler.accept(broker);
+            }
+        }
+
+        void sendStatus(ControllerStatus status) {
+            if (connection.isWritable()) {
+                ControllerServices.sendMessage(connection, ControllerStatus.CODEC, status);
+            }
+        }
+    }
+}

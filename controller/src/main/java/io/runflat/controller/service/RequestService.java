@@ -1,0 +1,121 @@
+package io.runflat.controller.service;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.EventLoop;
+import io.runflat.controller.protocol.ClientMessage;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerMessage;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the request connections: passes on requests, and streams committed metadata to subscribers. */
+public final class RequestService {
+    /** Bounds the messages per subscriber when entries commit in quick succession. An isolated entry is not delayed. */
+    private static final long MIN_FLUSH_INTERVAL_MS = 10;
+
+    private final InboundConnections<Client> clients = new InboundConnections<>();
+    private final EventLoop loop;
+    private final MetadataFeed feed;
+    private final BiConsumer<ClientMessage.Request, Responder> requestHandler;
+    private boolean flushScheduled;
+    private long nextFlushMs;
+
+    public RequestService(
+            EventLoop loop, MetadataFeed feed, BiConsumer<ClientMessage.Request, Responder> requestHandler) {
+        this.loop = loop;
+        this.feed = feed;
+        this.requestHandler = requestHandler;
+        this.nextFlushMs = loop.getClock().getMonotonicMs();
+    }
+
+    public void start(Transport transport) {
+        clients.start(transport, ControllerServices.REQUESTS, loop, Client::new);
+    }
+
+    public void scheduleFeedFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            loop.scheduleMs(Math.max(0, nextFlushMs - loop.getClock().getMonotonicMs()), this::flushFeed);
+        }
+    }
+
+    public void close() {
+        clients.close();
+    }
+
+    private void flushFeed() {
+        flushScheduled = false;
+        clients.getListeners().forEach(Client::sendUpdates);
+        nextFlushMs = loop.getClock().getMonotonicMs() + MIN_FLUSH_INTERVAL_MS;
+    }
+
+    private final class Client implements ConnectionListener {
+        private final Connection connection;
+        private @Nullable FeedCursor subscription;
+
+        Client(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) {
+            switch (ClientMessage.CODEC.decode(message)) {
+                case ClientMessage.Request request ->
+                    requestHandler.accept(request, new ClientResponder(this, request.correlationId()));
+                case ClientMessage.Subscription newSubscription -> {
+                    subscription = new FeedCursor(feed, newSubscription);
+                    sendUpdates();
+                }
+                case ClientMessage.FragmentAcknowledgement _ -> {
+                    if (subscription != null) {
+                        subscription.acknowledgeFragment();
+                        sendUpdates();
+                    }
+                }
+                case ClientMessage.Ping _ -> sendMessage(new ControllerMessage.Pong());
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            sendUpdates();
+        }
+
+        @Override
+        public void onClosed(CloseCause cause) {
+            subscription = null;
+        }
+
+        void sendUpdates() {
+            while (subscription != null && connection.isWritable()) {
+                ControllerMessage message = subscription.readNextMessage();
+                if (message == null) {
+                    return;
+                }
+                sendMessage(message);
+            }
+        }
+
+        void sendMessage(ControllerMessage message) {
+            ControllerServices.sendMessage(connection, ControllerMessage.CODEC, message);
+        }
+    }
+
+    private record ClientResponder(Client client, long correlationId) implements Responder {
+        /** Sends the metadata first, so a subscriber usually has the effect of a request before the response. */
+        @Override
+        public void sendResponse(byte[] body) {
+            client.sendUpdates();
+            client.sendMessage(new ControllerMessage.Response(correlationId, body));
+        }
+
+        @Override
+        public void sendFailure(ControllerError error) {
+            client.sendMessage(new ControllerMessage.Failure(correlationId, error));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.runflat.controller.validation;
+
+import static io.runflat.controller.protocol.ControllerError.INVALID_REPLICATION_FACTOR;
+import static io.runflat.controller.protocol.ControllerError.INVALID_REPLICA_ASSIGNMENT;
+
+import io.runflat.controller.placement.ReplicaPlacer;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.TopicNames;
+import io.runflat.metadata.TopicState;
+import java.util.List;
+import java.util.Map;
+
+/** Checks the parts of topic requests, and throws {@link RefusalException}. The limits bound entries and snapshots. */
+public final class TopicValidation {
+    static final int MAX_PARTITIONS = 200_000;
+    static final int MAX_TOPICS = 100_000;
+    public static final int MAX_TOPICS_PER_REQUEST = 10_000;
+    static final int MAX_REPLICATION_FACTOR = 16;
+
+    private TopicValidation() {}
+
+    public static void checkNewTopic(MetadataState state, String name) {
+        String violation = TopicNames.findViolation(name);
+        if (violation != null) {
+            throw new RefusalException(ControllerError.INVALID_TOPIC_EXCEPTION, violation);
+        }
+        if (state.findTopic(name) != null) {
+            throw new RefusalException(ControllerError.TOPIC_ALREADY_EXISTS, "Topic '" + name + "' already exists.");
+        }
+        if (state.getTopics().size() >= MAX_TOPICS) {
+            throw new RefusalException(
+                    ControllerError.POLICY_VIOLATION, "The cluster has reached its limit of " + MAX_TOPICS + " topics");
+        }
+    }
+
+    public static void checkNotInternal(TopicState topic, String operation) {
+        if (topic.getName().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            throw new RefusalException(
+                    ControllerError.INVALID_REQUEST,
+                    "Cannot " + operation + " internal topic " + topic.getName() + ": groups would lose their offsets");
+        }
+    }
+
+    public static TopicConfig parseConfig(Map<String, String> overrides, Map<String, String> brokerDefaults) {
+        try {
+            return TopicConfig.create(overrides, brokerDefaults);
+        } catch (IllegalArgumentException e) {
+            throw new RefusalException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
+        }
+    }
+
+    public static void checkAddedPartitionCount(MetadataState state, int addedCount) {
+        if (addedCount < 1) {
+            throw new RefusalException(
+                    ControllerError.INVALID_PARTITIONS,
+                    "The partition count is " + addedCount + "; expected at least 1");
+        }
+        if (addedCount > MAX_PARTITIONS - state.getPartitionCount()) {
+            throw new RefusalException(
+                    ControllerError.POLICY_VIOLATION,
+                    "Cannot add " + addedCount + " partitions: the cluster has " + state.getPartitionCount()
+                            + " of at most " + MAX_PARTITIONS);
+        }
+    }
+
+    public static void checkReplicationFactor(MetadataState state, int replicationFactor) {
+        if (replicationFactor < 1 || replicationFactor > MAX_REPLICATION_FACTOR) {
+            throw new RefusalException(
+                    INVALID_REPLICATION_FACTOR,
+                    "The replication factor is " + replicationFactor + "; expected 1 to " + MAX_REPLICATION_FACTOR);
+        }
+        List<BrokerInfo> brokers = ReplicaPlacer.getUncordonedBrokers(state);
+        if (replicationFactor > brokers.size()) {
+            throw new RefusalException(
+                    INVALID_REPLICATION_FACTOR,
+                    "The replication factor is " + replicationFactor + ", but the number of registered brokers is "
+                            + brokers.size()
+                            + (brokers.size() < state.getBrokers().size() ? " without those that are cordoned" : ""));
+        }
+        if (brokers.stream().noneMatch(ReplicaPlacer::isAvailable)) {
+            throw new RefusalException(
+                    INVALID_REPLICATION_FACTOR, "No registered broker is unfenced and has a healthy directory");
+        }
+    }
+
+    public static void checkAssignments(MetadataState state, List<List<Integer>> assignments, int replicationFactor) {
+        for (List<Integer> replicas : assignments) {
+            checkReplicas(state, replicas, List.of());
+            if (replicas.size() != replicationFactor) {
+                throw new RefusalException(
+                        INVALID_REPLICA_ASSIGNMENT,
+                        "Assignment " + replicas + " does not have the topic's replication factor "
+                                + replicationFactor);
+            }
+            if (replicas.stream().map(state::getBroker).noneMatch(ReplicaPlacer::isAvailable)) {
+                throw new RefusalException(
+                        INVALID_REPLICA_ASSIGNMENT,
+                        "No broker of assignment " + replicas + " is unfenced and has a healthy directory");
+            }
+        }
+    }
+
+    /** A cordoned broker may keep a replica that is among {@code currentReplicas}. */
+    public static void checkReplicas(MetadataState state, List<Integer> replicas, List<Integer> currentReplicas) {
+        if (replicas.isEmpty() || replicas.size() > MAX_REPLICATION_FACTOR) {
+            throw new RefusalException(
+                    INVALID_REPLICA_ASSIGNMENT,
+                    "An assignment has " + replicas.size() + " replicas; expected 1 to " + MAX_REPLICATION_FACTOR);
+        }
+        if (replicas.stream().distinct().count() != replicas.size()) {
+            throw new RefusalException(INVALID_REPLICA_ASSIGNMENT, "Assignment " + replicas + " repeats a broker");
+        }
+        for (int brokerId : replicas) {
+            if (state.findBroker(brokerId) == null) {
+                throw new RefusalException(
+                        INVALID_REPLICA_ASSIGNMENT,
+                        "Assignment " + replicas + " names broker " + brokerId + ", which is not registered");
+            }
+            if (state.getBrokerOverrides().isCordoned(brokerId) && !currentReplicas.contains(brokerId)) {
+                throw new RefusalException(
+                        INVALID_REPLICA_ASSIGNMENT,
+                        "Assignment " + replicas + " names broker " + brokerId + ", which is cordoned");
+            }
+        }
+    }
+}

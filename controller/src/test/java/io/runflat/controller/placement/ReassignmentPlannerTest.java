@@ -1,0 +1,175 @@
+package io.runflat.controller.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.controller.placement.ReassignmentPlanner.Move;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReassignmentPlannerTest {
+    private static final int WIDTH = 6;
+    private static final int RACK_COUNT = 3;
+    private static final TopicId TOPIC_ID = new TopicId(1, 1);
+
+    private final MetadataState state = new MetadataState();
+
+    @ParameterizedTest
+    @CsvSource({"3, 6, 600", "6, 9, 60000", "60, 63, 6000", "60, 90, 6000"})
+    void rebalanceFillsNewBrokersWithFewMoves(int oldCount, int newCount, int partitionCount) {
+        createCluster(oldCount, partitionCount);
+        IntStream.range(oldCount, newCount).forEach(this::addBroker);
+
+        List<Move> moves = ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH);
+        applyMoves(moves);
+
+        double meanCount = 3.0 * partitionCount / newCount;
+        long copyCount =
+                moves.stream().mapToLong(move -> move.getAddedReplicas().size()).sum();
+        assertThat(IntStream.range(0, newCount)
+                        .mapToLong(this::countPeers)
+                        .average()
+                        .orElseThrow())
+                .isBetween(4.0, WIDTH + 2.0);
+        assertThat((double) copyCount).isLessThanOrEqualTo(2 * meanCount * (newCount - oldCount));
+        for (int brokerId = 0; brokerId < newCount; brokerId++) {
+            assertThat((double) countReplicas(brokerId)).isBetween(0.94 * meanCount, 1.06 * meanCount);
+        }
+        assertRacksAreDistinct();
+        assertThat(ReassignmentPlanner.planRebalance(state.createImage(2), WIDTH))
+                .isEmpty();
+    }
+
+    @Test
+    void drainMovesOnlyTheReplicasOfThatBrokerAndKeepsThePeerCountsLow() {
+        createCluster(60, 6_000);
+        long replicaCount = countReplicas(7);
+
+        List<Move> moves = ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 7);
+        applyMoves(moves);
+
+        assertThat(moves)
+                .hasSize((int) replicaCount)
+                .allMatch(move -> move.getAddedReplicas().size() == 1);
+        assertThat(countReplicas(7)).isZero();
+        assertRacksAreDistinct();
+        assertThat(IntStream.range(0, 60).mapToLong(this::countPeers)).allMatch(count -> count <= 2 * WIDTH);
+    }
+
+    @Test
+    void drainIsRefusedWithoutADestination() {
+        createCluster(3, 1);
+
+        assertThatThrownBy(() -> ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0))
+                .hasMessageContaining("events-0 on broker 0 has no destination");
+    }
+
+    @Test
+    void planSkipsAReassignmentInProgress() {
+        createCluster(4, 0);
+        putPartition(0, List.of(0, 1, 2, 3), List.of(3, 1, 2));
+
+        assertThat(ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0))
+                .isEmpty();
+    }
+
+    @Test
+    void rebalanceResolvesRackConflictsAndEmptiesCordonedBrokers() {
+        createCluster(6, 0);
+        putPartition(0, List.of(0, 3, 1), List.of());
+        putPartition(1, List.of(3, 4, 5), List.of());
+        state.applyRecord(new MetadataRecord.BrokerConfig(5, Map.of("cordoned.log.dirs", "*")));
+
+        applyMoves(ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH));
+
+        assertRacksAreDistinct();
+        assertThat(countReplicas(5)).isZero();
+    }
+
+    private void createCluster(int brokerCount, int partitionCount) {
+        IntStream.range(0, brokerCount).forEach(this::addBroker);
+        state.applyRecord(new MetadataRecord.Topic(TOPIC_ID, "events", TopicConfig.DEFAULT));
+        List<List<Integer>> assignments = new ReplicaPlacer(state, WIDTH).placeReplicas(List.of(), partitionCount, 3);
+        IntStream.range(0, partitionCount).forEach(index -> putPartition(index, assignments.get(index), List.of()));
+    }
+
+    private void addBroker(int id) {
+        var directory = new BrokerInfo.Directory(new DirectoryId(id + 1L), DirectoryHealth.HEALTHY, 0);
+        BrokerInfo broker = new BrokerInfo(
+                id,
+                1,
+                "rack-" + id % RACK_COUNT,
+                Map.of(),
+                new Endpoint("host", id),
+                1,
+                List.of(directory),
+                false,
+                false);
+        state.applyRecord(new MetadataRecord.Broker(broker, id, List.of()));
+    }
+
+    private void putPartition(int index, List<Integer> replicas, List<Integer> targetReplicas) {
+        List<DirectoryId> directories = Collections.nCopies(replicas.size(), DirectoryId.NONE);
+        state.applyRecord(new MetadataRecord.Partition(
+                new PartitionId(TOPIC_ID, index),
+                new PartitionInfo(
+                        replicas,
+                        directories,
+                        targetReplicas,
+                        replicas,
+                        replicas.getFirst(),
+                        0,
+                        0,
+                        2,
+                        2,
+                        -1,
+                        false,
+                        -1,
+                        List.of())));
+    }
+
+    private void applyMoves(List<Move> moves) {
+        moves.forEach(move -> putPartition(move.partitionId().index(), move.targetReplicas(), List.of()));
+    }
+
+    private Stream<List<Integer>> streamAssignments() {
+        return state.getTopic(TOPIC_ID).getPartitions().stream().map(PartitionInfo::replicas);
+    }
+
+    private long countReplicas(int brokerId) {
+        return streamAssignments()
+                .filter(replicas -> replicas.contains(brokerId))
+                .count();
+    }
+
+    private long countPeers(int brokerId) {
+        return streamAssignments()
+                .filter(replicas -> replicas.contains(brokerId))
+                .flatMap(List::stream)
+                .filter(id -> id != brokerId)
+                .distinct()
+                .count();
+    }
+
+    private void assertRacksAreDistinct() {
+        assertThat(streamAssignments())
+                .allMatch(replicas ->
+                        replicas.stream().map(id -> id % RACK_COUNT).distinct().count() == RACK_COUNT);
+    }
+}

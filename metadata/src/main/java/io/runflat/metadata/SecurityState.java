@@ -1,0 +1,80 @@
+package io.runflat.metadata;
+
+import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.AclSet;
+import io.runflat.metadata.security.QuotaKey;
+import io.runflat.metadata.security.ScramCredential;
+import io.runflat.metadata.security.SecurityImage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The security part of a {@link MetadataState}, with the same owner. */
+public final class SecurityState {
+    private final SortedSet<Acl> acls = new TreeSet<>();
+    private final SortedMap<ScramCredential.Key, ScramCredential> credentials = new TreeMap<>();
+    private final SortedMap<QuotaKey, Long> quotas = new TreeMap<>();
+
+    private SecurityImage lastImage = SecurityImage.EMPTY;
+    private boolean aclsChanged;
+    private boolean credentialsChanged;
+    private boolean quotasChanged;
+
+    public void addAcl(Acl acl) {
+        aclsChanged |= acls.add(acl);
+    }
+
+    public void removeAcl(Acl acl) {
+        aclsChanged |= acls.remove(acl);
+    }
+
+    public void setCredential(ScramCredential.Key key, @Nullable ScramCredential credential) {
+        credentials.compute(key, (_, _) -> credential);
+        credentialsChanged = true;
+    }
+
+    public void setQuota(QuotaKey key, @Nullable Long bytesPerSecond) {
+        quotas.compute(key, (_, _) -> bytesPerSecond);
+        quotasChanged = true;
+    }
+
+    /** Returns the records that rebuild this state. */
+    public List<MetadataRecord> createRecords() {
+        List<MetadataRecord> records = new ArrayList<>();
+        acls.forEach(acl -> records.add(new MetadataRecord.AclAddition(acl)));
+        credentials.forEach((key, credential) -> records.add(new MetadataRecord.Credential(key, credential)));
+        quotas.forEach((key, rate) -> records.add(new MetadataRecord.Quota(key, rate)));
+        return records;
+    }
+
+    public SecurityImage createImage() {
+        lastImage = new SecurityImage(
+                aclsChanged ? new AclSet(acls) : lastImage.acls(),
+                credentialsChanged
+                        ? Collections.unmodifiableSortedMap(new TreeMap<>(credentials))
+                        : lastImage.credentials(),
+                quotasChanged ? Collections.unmodifiableSortedMap(new TreeMap<>(quotas)) : lastImage.quotas());
+        aclsChanged = false;
+        credentialsChanged = false;
+        quotasChanged = false;
+        return lastImage;
+    }
+
+    public SortedSet<Acl> getAcls() {
+        return Collections.unmodifiableSortedSet(acls);
+    }
+
+    public Set<ScramCredential.Key> getCredentialKeys() {
+        return Collections.unmodifiableSet(credentials.keySet());
+    }
+
+    public Set<QuotaKey> getQuotaKeys() {
+        return Collections.unmodifiableSet(quotas.keySet());
+    }
+}
