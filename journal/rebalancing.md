@@ -54,8 +54,22 @@ backlog, 10,000 keyed messages/s and three groups, default options.
 | `broker drain`, 82 replicas in 16 s | 14 to 25 ms | 201 ms |
 | First 19 s of `cluster rebalance` onto the empty broker | 9 to 13 ms, and one second of 37 ms | 47 ms |
 
-Two seconds of the drain had maxima of 101 and 201 ms. The unconfirmed guess is the client's retry backoff: a reassignment
-that drops its leader elects another at completion, without a handover. Handing over when the move starts was not tried.
+Two seconds of that drain had maxima of 101 and 201 ms. A reassignment that dropped its leader then elected another at
+completion, without a handover. Now the leader hands over once the targets are in the ISR, and its successor completes the
+reassignment. Handing over when the move starts was not tried; it would move each leadership twice.
+
+The same commit with and without that rule, alternately, on 16 cores of the shared machine while builds ran on the others:
+4 brokers, 120 partitions, 5,000 keyed messages/s, three groups, no backlog. Times are in ms.
+
+| Run | Rule | Delivery p99 | Highest latency | Longest produce gap |
+|---|---|---|---|---|
+| One drain after 6 s of warm-up, three runs | Without | 36, 93, 56 | 151, 224, 146 | 220, 232, 224 |
+| | With | 78, 81, 70 | 134, 170, 116 | 106, 116, 108 |
+| Three drains and rebalances after 25 s, one run | Without | 39 | 220 | 202 |
+| | With | 16 | 110 | 45 |
+
+The produce gap at least halved in every pair. In the short runs the JVMs were still compiling, three of the six reported
+the generator as a possible limit, and p99 was worse with the rule in two of the three pairs. The warm pair is a single one.
 
 ## A directory that hangs while opening
 
