@@ -1,5 +1,8 @@
 package io.runflat.storage;
 
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
+
 /**
  * A live view of the last five batches of each idempotent producer in a log, uncommitted ones included. It rolls back
  * with truncation, outlives retention, and expires by broker time.
@@ -21,4 +24,16 @@ public interface ProducerHistory {
      * Integer#MAX_VALUE}. Changes no state.
      */
     long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount);
+
+    /** Classifies the batch at {@code index}. One without a producer ID is always next in sequence. */
+    default long classifyBatch(ByteBuf source, int index) {
+        long producerId = RecordBatches.getProducerId(source, index);
+        return producerId == RecordBatches.NO_PRODUCER_ID
+                ? NEXT_IN_SEQUENCE
+                : classifyBatch(
+                        producerId,
+                        RecordBatches.getProducerEpoch(source, index),
+                        RecordBatches.getBaseSequence(source, index),
+                        RecordBatches.getLastOffsetDelta(source, index) + 1);
+    }
 }

@@ -67,18 +67,18 @@ public final class FinalChecks {
                 .limit(history.getSettings().producerCount())
                 .toList();
         long endOffset = table.getEndOffset();
-        boolean isFullyObserved = true;
+        long lastUnobservedOffset = -1;
         for (long offset = 0; offset < endOffset; offset++) {
             int entry = table.getEntry(offset);
             if (entry != OffsetTable.UNOBSERVED) {
-                scans.get(OffsetTable.getProducer(entry)).checkEntry(offset, entry);
+                scans.get(OffsetTable.getProducer(entry)).checkEntry(offset, entry, lastUnobservedOffset);
             } else {
-                isFullyObserved = false;
+                lastUnobservedOffset = offset;
             }
         }
         for (History.SentRecord record : history.recordsWithoutOffset) {
             if (record.partition() == partition) {
-                scans.get(record.producer()).checkRecordWithoutOffset(record, isFullyObserved);
+                scans.get(record.producer()).checkRecordWithoutOffset(record);
             }
         }
         return scans.stream().mapToLong(scan -> scan.legalDuplicateCount).sum();
@@ -100,6 +100,11 @@ public final class FinalChecks {
         private final int partition;
         private final boolean isIdempotent = history.getSettings().isIdempotent();
         private final BitSet seenSequences = new BitSet();
+
+        /** The sequences between two consecutive records that have no unobserved offset between them. */
+        private final BitSet skippedSequences = new BitSet();
+
+        private long previousOffset = -1;
         private long highestOrderedSequence = -1;
         private long legalDuplicateCount;
 
@@ -108,20 +113,25 @@ public final class FinalChecks {
         }
 
         /** Only a record that five later ones follow may lack its offset, and it must be in the log. */
-        void checkRecordWithoutOffset(History.SentRecord record, boolean isFullyObserved) {
+        void checkRecordWithoutOffset(History.SentRecord record) {
             String description = "record " + record.sequence() + " of producer " + record.producer()
                     + " was acknowledged without an offset";
             if (!isIdempotent || highestOrderedSequence - record.sequence() < REMEMBERED_BATCH_COUNT) {
                 violations.addViolation(INVALID_OFFSET, partition, -1, description);
-            } else if (isFullyObserved && !seenSequences.get(Math.toIntExact(record.sequence()))) {
+            } else if (skippedSequences.get(Math.toIntExact(record.sequence()))) {
                 violations.addViolation(LOST_RECORD, partition, -1, description + " and is not in the log");
             }
         }
 
-        void checkEntry(long offset, int entry) {
+        void checkEntry(long offset, int entry, long lastUnobservedOffset) {
             int sequence = Math.toIntExact(OffsetTable.getSequence(entry, seenSequences.length()));
             boolean isDuplicate = seenSequences.get(sequence);
+            if (lastUnobservedOffset <= previousOffset && sequence > seenSequences.length()) {
+                skippedSequences.set(seenSequences.length(), sequence);
+            }
+            skippedSequences.clear(sequence);
             seenSequences.set(sequence);
+            previousOffset = offset;
             if (isDuplicate && isIdempotent) {
                 String description = OffsetTable.describeEntry(entry) + " is also at an earlier offset";
                 violations.addViolation(DUPLICATE_RECORD, partition, offset, description);

@@ -118,6 +118,18 @@ class HistoryCheckTest {
     }
 
     @Test
+    void detectsALostOldDuplicateAfterUnobservedOffsets() {
+        history = createHistory(true, true);
+        List<ByteBuffer> values = sendRecords(8);
+        acknowledgeRecord(values.get(1), 1);
+        IntStream.range(3, 8).forEach(sequence -> acknowledgeRecord(values.get(sequence), sequence - 1));
+        history.recordAcknowledgmentWithoutOffset(0, 0, 0);
+        assertViolationsAtEnd(1, 7);
+        history.recordAcknowledgmentWithoutOffset(0, 0, 2);
+        assertViolationsAtEnd(1, 7, LOST_RECORD);
+    }
+
+    @Test
     void detectsAMissingOffsetWithinTheLastFiveBatches() {
         readLog(createReader(), sendRecords(5));
         history.recordAcknowledgmentWithoutOffset(0, 0, 0);

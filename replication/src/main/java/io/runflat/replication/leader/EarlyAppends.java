@@ -84,6 +84,6 @@ final class EarlyAppends {
     }
 
     private boolean hasGap(ByteBuf source, int index) {
-        return Leader.classifyBatch(log.getProducerHistory(), source, index) == ProducerHistory.OUT_OF_ORDER_SEQUENCE;
+        return log.getProducerHistory().classifyBatch(source, index) == ProducerHistory.OUT_OF_ORDER_SEQUENCE;
     }
 }

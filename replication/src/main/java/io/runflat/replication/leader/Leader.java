@@ -99,21 +99,10 @@ public final class Leader {
         earlyAppends.submitAppend(source, index, length, timeoutMs, callback);
     }
 
-    static long classifyBatch(ProducerHistory history, ByteBuf source, int index) {
-        long producerId = RecordBatches.getProducerId(source, index);
-        return producerId == RecordBatches.NO_PRODUCER_ID
-                ? ProducerHistory.NEXT_IN_SEQUENCE
-                : history.classifyBatch(
-                        producerId,
-                        RecordBatches.getProducerEpoch(source, index),
-                        RecordBatches.getBaseSequence(source, index),
-                        RecordBatches.getLastOffsetDelta(source, index) + 1);
-    }
-
     private void completeAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         long producerId = RecordBatches.getProducerId(source, index);
         int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
-        long classification = classifyBatch(log.getProducerHistory(), source, index);
+        long classification = log.getProducerHistory().classifyBatch(source, index);
 
         SequenceGaps gaps = replica.getSequenceGaps();
         if (classification >= 0) {

@@ -61,6 +61,11 @@ public final class HistoryChecker {
                 acknowledgmentCount++;
                 recordCommit(batch, baseOffset);
             }
+            case DUPLICATE_SEQUENCE_NUMBER ->
+                checkPromise(
+                        batch.committedOffset != ProducedBatch.NOT_COMMITTED,
+                        "P1: %s was acknowledged as a duplicate but is not committed",
+                        batch);
             case NOT_ENOUGH_REPLICAS, STORAGE_ERROR -> {
                 // An idempotent batch has other attempts, which may succeed.
                 batch.refused = !batch.stream.isIdempotent();
@@ -80,11 +85,10 @@ public final class HistoryChecker {
                 copyCount);
     }
 
-    /** Called if a producer's oldest unacknowledged batch gets a sequence error, which only a deposed leader may give. */
-    public void checkSequenceError(ProducedBatch batch, PartitionError error, int leaderEpoch) {
+    /** Called if a producer's oldest unacknowledged batch does not fit the producer state of a leader. */
+    public void checkLeaderIsDeposed(ProducedBatch batch, String mismatch, int leaderEpoch) {
         int lastEpoch = getLog(batch.stream.getPartitionId()).getLastEpoch();
-        checkPromise(
-                leaderEpoch < lastEpoch, "P3: %s is in sequence but got %s in epoch %d", batch, error, leaderEpoch);
+        checkPromise(leaderEpoch < lastEpoch, "P3: %s is in sequence but %s in epoch %d", batch, mismatch, leaderEpoch);
     }
 
     /** Reads once from {@code offset}, checks the result, and returns the next offset to read. */

@@ -23,10 +23,6 @@ public final class ProducedBatch {
         this.bytes = bytes;
     }
 
-    public BatchStream getStream() {
-        return stream;
-    }
-
     public ByteBuf copyBytes() {
         return Unpooled.wrappedBuffer(bytes.clone());
     }

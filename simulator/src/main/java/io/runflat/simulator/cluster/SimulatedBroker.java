@@ -16,6 +16,7 @@ import io.runflat.server.node.BrokerNode;
 import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.IoLoops;
+import io.runflat.storage.PartitionLog;
 import io.runflat.testkit.SimulatedCrashError;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulatedProcess.Termination;
@@ -23,6 +24,7 @@ import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -115,6 +117,21 @@ public final class SimulatedBroker extends SimulatedMachine {
     public @Nullable DataDirectory findDirectory(SimulatedDisk disk) {
         BrokerNode serving = findServingNode();
         return serving == null ? null : disk.findDirectory(serving);
+    }
+
+    /** Returns the partition's logs in all open directories. A directory that was absent can hold an older copy. */
+    public List<PartitionLog> getLogs(PartitionId partitionId) {
+        Shards shards = findShards();
+        if (shards == null) {
+            return List.of();
+        }
+        int shardIndex = shards.getShard(partitionId).getIndex();
+        return disks.stream()
+                .map(this::findDirectory)
+                .filter(Objects::nonNull)
+                .map(directory -> directory.getLogStore(shardIndex).findLog(partitionId))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Returns whether anything excuses a failed read of committed data. */

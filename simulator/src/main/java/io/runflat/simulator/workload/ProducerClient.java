@@ -10,6 +10,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.simulator.check.BatchStream;
 import io.runflat.simulator.check.HistoryChecker;
 import io.runflat.simulator.check.ProducedBatch;
+import io.runflat.simulator.check.ProducerStateChecker;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.testkit.SimulatedProcess;
@@ -116,6 +117,8 @@ public final class ProducerClient extends SimulatedClient {
     /** Runs on the broker. */
     private void appendBatch(ClientConnection target, Partition partition, ProducedBatch batch, boolean oldest) {
         long endOffset = partition.getLogEndOffset();
+        boolean producerLost = oldest && ProducerStateChecker.isProducerUnknown(target.getBroker(), partition, batch);
+        int arrivalEpoch = partition.getInfo().leaderEpoch();
         boolean[] completed = {false};
         ByteBuf bytes = batch.copyBytes();
         partition.append(bytes, 0, bytes.readableBytes(), timeoutMs, (error, baseOffset) -> {
@@ -128,7 +131,12 @@ public final class ProducerClient extends SimulatedClient {
                 history.checkDurableCopies(batch, partition.getInfo().minInsyncReplicas());
             }
             int leaderEpoch = partition.getInfo().leaderEpoch();
-            target.sendResponse(() -> handleResponse(target, batch, error, oldest, leaderEpoch));
+            target.sendResponse(() -> {
+                if (producerLost) {
+                    history.checkLeaderIsDeposed(batch, "its producer is unknown", arrivalEpoch);
+                }
+                handleResponse(target, batch, error, oldest, leaderEpoch);
+            });
         });
         // The replica must not use the request's buffer after the call.
         bytes.setZero(0, bytes.capacity());
@@ -153,9 +161,9 @@ public final class ProducerClient extends SimulatedClient {
             ClientConnection source, ProducedBatch batch, PartitionError error, boolean oldest, int leaderEpoch) {
         switch (error) {
             case NONE -> acknowledgeBatch(batch);
-            case OUT_OF_ORDER_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH -> {
+            case OUT_OF_ORDER_SEQUENCE_NUMBER, DUPLICATE_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH -> {
                 if (oldest) {
-                    history.checkSequenceError(batch, error, leaderEpoch);
+                    history.checkLeaderIsDeposed(batch, "got " + error, leaderEpoch);
                 }
                 source.close();
             }
