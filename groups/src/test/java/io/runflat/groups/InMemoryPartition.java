@@ -1,0 +1,178 @@
+package io.runflat.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.BatchSink;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.storage.BatchLookup;
+import io.runflat.storage.ReadStatus;
+import io.runflat.testkit.SimulatedEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A replica over a list of batches. Tests set its state directly, and a subclass decides how appends commit. */
+public abstract class InMemoryPartition implements Partition {
+    public final List<ByteBuf> batches;
+    public final List<Runnable> listeners = new ArrayList<>();
+    public ReadStatus readStatus = ReadStatus.OK;
+    public boolean markerCommitted = true;
+    public boolean leadershipConfirmed = true;
+    public boolean leadershipExpected;
+    public boolean lookupsStalled;
+    public boolean closed;
+    public long startOffset;
+    public int accessCount;
+    public int readCount;
+
+    protected final int brokerId;
+    protected final EventLoop loop;
+    protected long highWatermark;
+    private final PartitionId id;
+
+    protected InMemoryPartition(PartitionId id, int brokerId, EventLoop loop, List<ByteBuf> batches) {
+        this.id = id;
+        this.brokerId = brokerId;
+        this.loop = loop;
+        this.batches = batches;
+    }
+
+    public void notifyListeners() {
+        loop.execute(() -> List.copyOf(listeners).forEach(Runnable::run));
+    }
+
+    protected boolean isLeader() {
+        return getInfo().leader() == brokerId;
+    }
+
+    /** Passes consecutive batches to {@code sink}, which must accept them in one call or in several. */
+    protected abstract void deliverBatches(List<ByteBuf> selected, BatchSink sink);
+
+    @Override
+    public PartitionError checkLeader(int leaderEpoch) {
+        accessCount++;
+        if (leaderEpoch != ANY_EPOCH && leaderEpoch != getInfo().leaderEpoch()) {
+            return leaderEpoch < getInfo().leaderEpoch()
+                    ? PartitionError.FENCED_LEADER_EPOCH
+                    : PartitionError.UNKNOWN_LEADER_EPOCH;
+        }
+        return isLeader() ? PartitionError.NONE : PartitionError.NOT_LEADER_OR_FOLLOWER;
+    }
+
+    @Override
+    public boolean isLeadershipConfirmed() {
+        return isLeader() && leadershipConfirmed;
+    }
+
+    @Override
+    public boolean isMarkerCommitted() {
+        return isLeader() && markerCommitted;
+    }
+
+    @Override
+    public long getLogEndOffset() {
+        return batches.isEmpty() ? 0 : RecordBatches.getEndOffset(batches.getLast(), 0);
+    }
+
+    @Override
+    public ReadStatus read(long offset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
+        checkThread();
+        assertThat(offset).isGreaterThanOrEqualTo(startOffset);
+        if (readStatus != ReadStatus.OK) {
+            return readStatus;
+        }
+        readCount++;
+        List<ByteBuf> selected = new ArrayList<>();
+        int totalBytes = 0;
+        for (ByteBuf batch : batches) {
+            long endOffset = RecordBatches.getEndOffset(batch, 0);
+            if (endOffset > offset && endOffset <= highWatermark) {
+                totalBytes += batch.readableBytes();
+                if (totalBytes > maxBytes && !(allowOversizedBatch && selected.isEmpty())) {
+                    break;
+                }
+                selected.add(batch);
+            }
+        }
+        if (!selected.isEmpty()) {
+            deliverBatches(selected, sink);
+        }
+        return ReadStatus.OK;
+    }
+
+    @Override
+    public PartitionId getId() {
+        return id;
+    }
+
+    @Override
+    public boolean isLeadershipExpected() {
+        return leadershipExpected;
+    }
+
+    @Override
+    public boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public long getLogStartOffset() {
+        return startOffset;
+    }
+
+    @Override
+    public long getHighWatermark() {
+        return highWatermark;
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return batches.stream().mapToLong(ByteBuf::readableBytes).sum();
+    }
+
+    @Override
+    public void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback) {
+        BatchLookup result = batches.stream()
+                .filter(batch -> RecordBatches.getEndOffset(batch, 0) > fromOffset)
+                .filter(batch -> RecordBatches.getMaxTimestamp(batch, 0) >= timestampMs)
+                .<BatchLookup>map(batch -> new BatchLookup.Found(batch.array()))
+                .findFirst()
+                .orElseGet(BatchLookup.NotFound::new);
+        if (!lookupsStalled) {
+            loop.execute(() -> callback.accept(result));
+        }
+    }
+
+    @Override
+    public void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback) {
+        long maxTimestamp = batches.stream()
+                .mapToLong(batch -> RecordBatches.getMaxTimestamp(batch, 0))
+                .max()
+                .orElse(0);
+        findBatchByTimestamp(maxTimestamp, startOffset, callback);
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        checkThread();
+        listeners.add(listener);
+    }
+
+    @Override
+    public void removeListener(Runnable listener) {
+        checkThread();
+        listeners.remove(listener);
+    }
+
+    /** The test's own thread, which is in no loop, stands for the loop of the connection. */
+    protected void checkThread() {
+        if (SimulatedEventLoop.getCurrent() != null) {
+            assertThat(SimulatedEventLoop.getCurrent()).isSameAs(loop);
+        }
+    }
+}
