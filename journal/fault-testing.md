@@ -27,7 +27,8 @@ With two of three replicas down, a write got a retriable error after 90 to 147 m
 After broker 2 was wiped, catch-up found the damage but repaired only about one range per second. The script then wiped broker 3
 although its in-sync check had failed, and offsets 16298 to 16535 of one partition lost their last good copy. No corrupt byte was
 served. That exceeds the one-disk condition, but shows three open gaps: nothing scrubs segments, a repair neither prefers ISR
-members nor tries the next peer at once, and one unrepairable range blocks its partition.
+members nor tries the next peer at once, and one unrepairable range blocks its partition. [scrub-and-repair.md](scrub-and-repair.md)
+closes them.
 
 ## Second run
 

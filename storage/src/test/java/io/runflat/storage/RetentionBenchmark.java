@@ -10,6 +10,7 @@ import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SyntheticSegment;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,10 +62,11 @@ final class RetentionBenchmark implements AutoCloseable {
         for (int replica = 0; replica < REPLICA_COUNT; replica++) {
             List<Segment> segments = new ArrayList<>();
             for (long index = 0; index < segmentsPerReplica; index++) {
+                long id = index * REPLICA_COUNT + replica;
                 segments.add(SyntheticSegment.createFiles(
                         context,
                         SimulatedStorage.getPartitionId(replica),
-                        index,
+                        id,
                         index * OFFSETS_PER_SEGMENT,
                         SEGMENT_BYTES));
             }
@@ -89,12 +91,11 @@ final class RetentionBenchmark implements AutoCloseable {
                 .mapToDouble(replica -> measureLookupMs(directory, replica))
                 .sorted()
                 .toArray();
-        System.gc();
         System.out.printf(
                 Locale.ROOT,
                 "{\"start_ms\": %.0f, \"heap_mib\": %.1f, \"open_files\": %d, \"lookup_p50_ms\": %.2f, \"lookup_p99_ms\": %.2f}%n",
                 startMs,
-                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / (double) (1 << 20),
+                getLiveHeapBytes() / (double) (1 << 20),
                 ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getOpenFileDescriptorCount(),
                 lookupsMs[REPLICA_COUNT / 2],
                 lookupsMs[REPLICA_COUNT * 99 / 100]);
@@ -118,6 +119,14 @@ final class RetentionBenchmark implements AutoCloseable {
                     "Lookup of timestamp " + offset + " in log " + replica + " returned " + result);
         }
         return elapsedMs;
+    }
+
+    private static long getLiveHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP)
+                .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+                .sum();
     }
 
     private long getSampleOffset(int replica) {

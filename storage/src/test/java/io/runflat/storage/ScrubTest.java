@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.Test;
 final class ScrubTest {
     private static final int BATCH_SIZE = 333;
     private static final int BATCH_COUNT = 600;
+    private static final int INDEX_ENTRY_SIZE = 28;
     private static final long BYTES_PER_SECOND = 20_000;
     private static final long PASS_MS = 1_000L * BATCH_SIZE * BATCH_COUNT / BYTES_PER_SECOND;
     private static final long INTERVAL_MS = 600_000;
@@ -98,6 +102,42 @@ final class ScrubTest {
     }
 
     @Test
+    void resumedPassAlsoCoversWhatTheLastProcessHadVerified() throws IOException {
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(BYTES_PER_SECOND / 10, INTERVAL_MS));
+        storage.startDirectory().scheduler.runForMs(5 * PASS_MS);
+        storage.closeDirectory();
+        storage.fileSystem.corruptByte(segments.getFirst(), 100);
+        storage.startDirectory();
+        waitForPasses(1);
+
+        assertThat(storage.directory.getDamagedPartitions()).hasSize(1);
+    }
+
+    /** A repair moves batches forward and pads the rest, which a seek to the next index entry does not read. */
+    @Test
+    void corruptPaddingBeforeAnIndexEntryIsRepaired() throws IOException {
+        storage.fileSystem.deleteIfExists(segments.getFirst());
+        storage.startDirectory().repairRange(storage.findLog(0), batches);
+        ByteBuffer index = ByteBuffer.wrap(DirectoryImage.readFile(storage, getIndexPath(segments.getFirst())));
+        byte[] content = DirectoryImage.readFile(storage, segments.getFirst());
+        long[] paddingPositions = IntStream.range(1, index.limit() / INDEX_ENTRY_SIZE)
+                .mapToLong(slot -> index.getLong(slot * INDEX_ENTRY_SIZE + Long.BYTES) - 1)
+                .filter(position -> content[(int) position] == -1 && content[(int) position - 1] == -1)
+                .distinct()
+                .toArray();
+        assertThat(paddingPositions).isNotEmpty();
+        storage.closeDirectory();
+        for (long position : paddingPositions) {
+            storage.fileSystem.corruptByte(segments.getFirst(), position);
+        }
+        storage.startDirectory();
+        waitForPasses(1);
+        repairAllRanges(() -> 1);
+
+        assertThat(DirectoryImage.readFile(storage, segments.getFirst())).isEqualTo(content);
+    }
+
+    @Test
     void missingSegmentIsKnownBeforeTheDirectoryStarts() throws IOException {
         storage.fileSystem.deleteIfExists(segments.get(1));
         storage.openDirectory();
@@ -107,9 +147,7 @@ final class ScrubTest {
 
     @Test
     void rebuildsMissingAndDamagedIndexes() throws IOException {
-        List<Path> indexes = segments.stream()
-                .map(file -> Path.of(file.toString().replace(".log", ".index")))
-                .toList();
+        List<Path> indexes = segments.stream().map(ScrubTest::getIndexPath).toList();
         byte[] firstIndex = DirectoryImage.readFile(storage, indexes.get(0));
         byte[] secondIndex = DirectoryImage.readFile(storage, indexes.get(1));
         storage.fileSystem.deleteIfExists(indexes.get(0));
@@ -159,14 +197,23 @@ final class ScrubTest {
                 }
             }
             waitForPasses(storage.getStore(0).getScrubPassCount() + 2);
-            for (int count = 0; count < BATCH_COUNT && getDamage().findCorruptRange(0) != null; count++) {
-                int startOffset = (int) getDamage().findCorruptRange(0).startOffset();
-                int endOffset = Math.min(BATCH_COUNT, startOffset + random.nextInt(1, 60));
-                storage.repairRange(storage.findLog(0), batches.subList(startOffset, endOffset));
-            }
+            repairAllRanges(() -> random.nextInt(1, 60));
+            storage.scheduler.runForMs(200); // Otherwise the restart may bring back a range that the scrub has cleared.
             storage.restartAfterPowerLoss();
             storage.assertLogEndsWith(storage.findLog(0), batches);
         }
+    }
+
+    private void repairAllRanges(IntSupplier batchCountSource) {
+        for (int count = 0; count < BATCH_COUNT && getDamage().findCorruptRange(0) != null; count++) {
+            int startOffset = (int) getDamage().findCorruptRange(0).startOffset();
+            int endOffset = Math.min(BATCH_COUNT, startOffset + batchCountSource.getAsInt());
+            storage.repairRange(storage.findLog(0), batches.subList(startOffset, endOffset));
+        }
+    }
+
+    private static Path getIndexPath(Path segment) {
+        return Path.of(segment.toString().replace(".log", ".index"));
     }
 
     private LogDamage getDamage() {

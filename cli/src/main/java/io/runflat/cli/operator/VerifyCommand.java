@@ -83,7 +83,7 @@ final class VerifyCommand extends OperatorCommand {
         }
         if (!corruptRanges.isEmpty()) {
             printItems(output, corruptRanges);
-            output.println("The broker repairs a corrupt range from its peers when it reads that range.");
+            output.println("The broker repairs a corrupt range from its peers when a read or its scrub finds it.");
         }
     }
 

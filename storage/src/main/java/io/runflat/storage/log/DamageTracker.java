@@ -219,13 +219,14 @@ final class DamageTracker implements LogDamage {
     }
 
     private void recordVerification(ReadResult.Verified result) {
+        // In this order, a repair that finds more corruption never leaves the log undamaged in between.
+        result.corruptRanges().forEach(this::recordCorruption);
         long offset = result.startOffset();
         boolean changed = false;
         for (ReadResult.Corrupt range : result.corruptRanges()) {
             changed |= integrity.removeDamage(offset, range.startOffset());
             offset = range.endOffset();
         }
-        result.corruptRanges().forEach(this::recordCorruption);
         if (integrity.removeDamage(offset, result.end().offset()) || changed) {
             store.scrubber.recordChange(log);
         }

@@ -10,9 +10,11 @@ import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ final class Scrubber {
     private final Collection<WalBackedLog> logs;
     private final DirectoryStatus status;
     private final SequencedSet<WalBackedLog> remainingLogs = new LinkedHashSet<>();
+    /** Logs that this pass resumed in the middle. It visits them again, since their start predates the restart. */
+    private final Set<WalBackedLog> resumedLogs = new HashSet<>();
+
     private final SequencedSet<WalBackedLog> changedLogs = new LinkedHashSet<>();
     private @Nullable LogScan scan;
     private boolean stepRunning;
@@ -106,6 +111,9 @@ final class Scrubber {
                     .forEach(log -> {
                         highestSequence = Math.max(highestSequence, log.state.integrity.scrubSequence);
                         remainingLogs.add(log);
+                        if (log.state.integrity.scrubOffset > 0) {
+                            resumedLogs.add(log);
+                        }
                     });
         }
     }
@@ -188,6 +196,9 @@ final class Scrubber {
         /** A log without segments causes no WAL entry. */
         private void finishScan() {
             scan = null;
+            if (resumedLogs.remove(log)) {
+                remainingLogs.addLast(log);
+            }
             if (integrity.scrubOffset > 0) {
                 integrity.scrubOffset = 0;
                 integrity.scrubSequence = ++highestSequence;

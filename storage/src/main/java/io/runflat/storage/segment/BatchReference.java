@@ -2,6 +2,7 @@ package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ record BatchReference(
     /** No batch starts with this byte, because its base offset is not negative. */
     static final byte TAG = (byte) 0xFE;
 
+    private static final long MAX_POSITION = 1L << 40;
     private static final int CHECKSUM_INDEX = SIZE - Integer.BYTES;
 
     static BatchReference createReference(ByteBuf batches, int index, int fileIndex, long position, long copyPosition) {
@@ -57,6 +59,19 @@ record BatchReference(
                 input.getInt(),
                 input.getLong(),
                 input.getLong());
+    }
+
+    /** Bounds what a read of the batch allocates and where it seeks. */
+    boolean isPlausibleIn(Segment segment) {
+        return baseOffset < endOffset
+                && endOffset <= segment.endOffset()
+                && sizeBytes >= RecordBatches.HEADER_SIZE
+                && sizeBytes <= segment.maxBatchBytes()
+                && position >= 0
+                && position <= MAX_POSITION
+                && copyPosition >= 0
+                && copyPosition <= segment.sharedBytes()
+                && copyPosition == Blocks.alignDown(copyPosition);
     }
 
     ByteBuffer encodeReference(long segmentId) {

@@ -51,6 +51,8 @@ record ReferenceReader(DirectoryContext context, Segment segment, EpochHistory e
         }
         ByteBuf batch = Unpooled.wrappedBuffer(buffer.slice(index, reference.sizeBytes()));
         boolean isExpected = SegmentScanner.isExpectedBatch(batch, 0, batch.capacity(), reference.baseOffset(), epochs)
+                && RecordBatches.getSize(batch, 0) == reference.sizeBytes()
+                && RecordBatches.getEndOffset(batch, 0) == reference.endOffset()
                 && RecordBatches.getChecksum(batch, 0) == reference.batchChecksum();
         return isExpected ? batch : null;
     }

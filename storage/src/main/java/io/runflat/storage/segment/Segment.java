@@ -7,6 +7,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.StorageConfig;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.OptionalLong;
 
 /**
  * An immutable description of a prefix of a segment file. The file holds a header and then runs of batches and
@@ -102,6 +103,15 @@ public record Segment(
     /** The file name without suffix. */
     String getBaseName() {
         return partitionId + "_" + baseOffset + "_" + HexFormat.of().toHexDigits(id);
+    }
+
+    /** Returns the ID from a file name whose base name ends at {@code endIndex}, or nothing for another file. */
+    static OptionalLong parseId(String name, int endIndex) {
+        try {
+            return OptionalLong.of(HexFormat.fromHexDigitsToLong(name, endIndex - 2 * Long.BYTES, endIndex));
+        } catch (IndexOutOfBoundsException | NumberFormatException e) {
+            return OptionalLong.empty();
+        }
     }
 
     ByteBuffer createDataHeader() {

@@ -10,16 +10,14 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Names, syncs and deletes the files of all segments. They share one directory, so one directory sync per checkpoint
@@ -110,31 +108,36 @@ public final class SegmentFiles {
     /** Registers the {@code segments} that need shared files, and compares them with the directory. */
     public Listing recoverSegments(Collection<Segment> segments) throws IOException {
         context.fileSystem().deleteIfExists(getTemporaryCopyPath(context));
-        Map<String, Segment> segmentsByName = new HashMap<>();
+        // By ID, since formatting every name would take most of the start-up time of a large directory.
+        Long2ObjectHashMap<Segment> segmentsById = new Long2ObjectHashMap<>(2 * segments.size(), 0.6f);
         for (Segment segment : segments) {
-            segmentsByName.put(segment.getBaseName(), segment);
+            segmentsById.put(segment.id(), segment);
             if (segment.hasReferences()) {
                 sharedFiles.putSegment(segment);
             }
         }
         List<Path> orphanFiles = new ArrayList<>();
-        Set<Segment> presentSegments = new HashSet<>();
+        LongHashSet presentIds = new LongHashSet(2 * segments.size());
         for (String name : context.fileSystem().listDirectory(getDirectory(context))) {
-            if (SUFFIXES.stream().anyMatch(name::endsWith)) {
-                Segment segment = segmentsByName.get(name.substring(0, name.lastIndexOf('.')));
-                if (segment == null) {
-                    orphanFiles.add(getDirectory(context).resolve(name));
-                } else if (name.endsWith(Segment.COPY_SUFFIX)) {
-                    sharedFiles.removeSegment(segment);
-                } else if (name.endsWith(Segment.DATA_SUFFIX)) {
-                    presentSegments.add(segment);
-                }
+            int suffixIndex = Math.max(0, name.lastIndexOf('.'));
+            String suffix = name.substring(suffixIndex);
+            OptionalLong id = Segment.parseId(name, suffixIndex);
+            if (id.isEmpty() || !SUFFIXES.contains(suffix)) {
+                continue;
+            }
+            Segment segment = segmentsById.get(id.getAsLong());
+            if (segment == null) {
+                orphanFiles.add(getDirectory(context).resolve(name));
+            } else if (suffix.equals(Segment.COPY_SUFFIX)) {
+                sharedFiles.removeSegment(segment);
+            } else if (suffix.equals(Segment.DATA_SUFFIX)) {
+                presentIds.add(segment.id());
             }
         }
         return new Listing(
                 orphanFiles,
                 segments.stream()
-                        .filter(Predicate.not(presentSegments::contains))
+                        .filter(segment -> !presentIds.contains(segment.id()))
                         .toList());
     }
 

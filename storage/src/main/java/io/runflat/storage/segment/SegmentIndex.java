@@ -87,6 +87,18 @@ final class SegmentIndex {
         return result;
     }
 
+    /** Returns the highest position that an entry gives for {@code offset}, or 0. Only padding may precede it. */
+    long findLastPosition(long offset) {
+        long position = 0;
+        for (int slot = 1; slot < slotCount; slot++) {
+            IndexEntry entry = slots.getLong(slot * IndexEntry.SIZE) == offset
+                    ? IndexEntry.decodeEntry(slots, slot, segment.id())
+                    : null;
+            position = entry == null ? position : Math.max(position, entry.position());
+        }
+        return position;
+    }
+
     boolean hasSlot(int slot) {
         return slot < slotCount && IndexEntry.decodeEntry(slots, slot, segment.id()) != null;
     }

@@ -51,8 +51,12 @@ final class SegmentRepair {
         int readBytes = Math.min(
                 segment.indexIntervalBytes(), context.config().segments().ioBytes());
         try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, readBuffer, readBytes)) {
-            scanner.seekToLastEntry(entry -> entry.offset() <= firstOffset);
+            seekToOffset(scanner, firstOffset);
             while (skipIntactBatches(scanner, batches)) {
+                if (rewritePadding(scanner)) {
+                    written = true;
+                    continue;
+                }
                 IndexEntry end = scanner.findEndOfCorruption();
                 ByteBuf replacement = Unpooled.buffer();
                 long offset = fillGap(replacement, scanner.getNextOffset(), getNextBaseOffset(batches));
@@ -77,6 +81,30 @@ final class SegmentRepair {
             }
         }
         return written;
+    }
+
+    /** Arrives through the preceding batches if it can, since an index entry at {@code offset} skips padding. */
+    private static void seekToOffset(SegmentScanner scanner, long offset) throws IOException {
+        scanner.seekToLastEntry(entry -> entry.offset() < offset);
+        boolean isIntact = true;
+        while (isIntact && scanner.getNextOffset() < offset) {
+            isIntact = scanner.nextBatch(true);
+        }
+        if (scanner.getNextOffset() != offset) {
+            scanner.seekToLastEntry(entry -> entry.offset() <= offset);
+        }
+    }
+
+    /** An earlier repair may have left padding before an index entry. No batch may move there, or the entry would be wrong. */
+    private boolean rewritePadding(SegmentScanner scanner) throws IOException {
+        long entryPosition = scanner.getIndex().findLastPosition(scanner.getNextOffset());
+        if (entryPosition <= scanner.getNextPosition() || entryPosition > segment.endPosition()) {
+            return false;
+        }
+        rewriteRange(scanner.getNextPosition(), entryPosition, Unpooled.EMPTY_BUFFER);
+        scanner.discardWindow();
+        scanner.seekTo(scanner.getNextOffset(), entryPosition);
+        return true;
     }
 
     /** Returns whether the scanner stopped at corruption at or before the next of {@code batches}. */

@@ -181,7 +181,7 @@ final class SegmentScanner implements Closeable {
 
     private boolean nextReference(long position) {
         BatchReference decoded = BatchReference.decodeReference(window, toIndex(position), segment.id());
-        if (decoded == null || decoded.baseOffset() != nextOffset) {
+        if (decoded == null || decoded.baseOffset() != nextOffset || !decoded.isPlausibleIn(segment)) {
             return false;
         }
         reference = decoded;

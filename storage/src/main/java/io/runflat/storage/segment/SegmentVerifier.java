@@ -33,9 +33,9 @@ final class SegmentVerifier {
         // A repair may have moved the batch at the hint, so a mismatch there does not prove corruption.
         IndexEntry hint = query.startHint();
         boolean usesHint = hint != null && canContinueAt(hint);
-        cursor = hint != null && usesHint
-                ? hint
-                : scanner.seekToLastEntry(entry -> entry.offset() <= query.fromOffset());
+        // An entry at the hint's offset could skip corrupt padding.
+        long seekOffset = hint == null ? query.fromOffset() : hint.offset() - 1;
+        cursor = hint != null && usesHint ? hint : scanner.seekToLastEntry(entry -> entry.offset() <= seekOffset);
         scanner.seekTo(cursor.offset(), cursor.position());
         boolean hasMissingSlots = !usesHint && scanner.getIndex().hasMissingSlots();
         // Without this minimum, corruption at the hint could make every step end at the hint again.
@@ -45,8 +45,7 @@ final class SegmentVerifier {
                 && (readBytes < query.sizeBytes() || cursor.offset() < minEndOffset)) {
             // The end of the window is a good end of the step: the next step would read a new window again.
             boolean allowRead = readBytes <= query.sizeBytes() / 2 || cursor.offset() < minEndOffset;
-            if (scanner.nextBatch(allowRead)
-                    && (scanner.getNextOffset() <= query.fromOffset() || scanner.loadBatch())) {
+            if (scanner.nextBatch(allowRead) && (!isInResult() || scanner.loadBatch())) {
                 acceptBatch();
             } else if (allowRead) {
                 skipCorruption();
@@ -67,12 +66,17 @@ final class SegmentVerifier {
         return scanner.nextBatch(true);
     }
 
+    /** The batches that lead from an index entry to the requested offset are not loaded, so they prove nothing. */
+    private boolean isInResult() {
+        return scanner.getNextOffset() > Math.min(query.fromOffset(), startOffset);
+    }
+
     private void acceptBatch() {
         IndexEntry end = new IndexEntry(
                 scanner.getNextOffset(),
                 scanner.getNextPosition(),
                 Math.max(cursor.maxTimestampMs(), scanner.getBatchTimestampMs()));
-        if (end.offset() > query.fromOffset()) {
+        if (isInResult()) {
             startOffset = Math.min(startOffset, cursor.offset());
             readBytes += scanner.getBatchBytes();
             if (scanner.isAtPlaceholder()) {
