@@ -78,6 +78,9 @@ public enum ExternalClient {
                         "%p %o %k %s\\n",
                         "-Xauto.offset.reset=earliest",
                         "-Xauto.commit.interval.ms=500",
+                        // With a full queue, librdkafka stops fetching for a second, which penalizes the faster broker.
+                        "-Xqueued.min.messages=10000000",
+                        "-Xqueued.max.messages.kbytes=1000000",
                         topic)
                 : buildScriptCommand(directory, "consume", bootstrapServers, topic, Integer.toString(recordCount));
     }

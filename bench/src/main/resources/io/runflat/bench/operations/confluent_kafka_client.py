@@ -37,6 +37,8 @@ def consume_records(bootstrap_servers, topic, record_count):
         "group.id": topic,
         "auto.offset.reset": "earliest",
         "auto.commit.interval.ms": 500,
+        # The default pause of a second after a full queue penalizes the faster broker.
+        "fetch.queue.backoff.ms": 10,
     })
     consumer.subscribe([topic])
     remaining_count = int(record_count)
