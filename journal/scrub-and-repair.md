@@ -11,6 +11,15 @@ and the docs state what it covers. Stopping altogether while the disk is busy wa
 replay would never be scrubbed; it slows to an eighth. `ioprio_set` was not used: the `none` scheduler of cloud volumes
 ignores it.
 
+**Cost.** Three brokers shared one uncapped disk of a busy machine, with 2 GiB of segments, 25,000 keyed messages/s and
+`storage.scrub.interval.ms=1000`, so that all three scrubbed throughout. The runs alternated and lasted 15 s. The difference in p99 is
+small but has the same sign in each pair. A capped volume was not measured.
+
+| Scrub | p50, ms | p99, ms | Broker CPU per message, µs |
+|---|---|---|---|
+| Off | 6.6, 6.3, 6.5 | 20.5, 18.3, 18.8 | 131, 128, 122 |
+| 32 MiB/s | 7.0, 6.7, 7.3 | 24.3, 20.5, 22.7 | 139, 130, 140 |
+
 **Position.** A file of its own would have needed rules for deleted and reset logs. A WAL entry per log has them already, and
 also carries the damaged ranges. The first version only resumed. On a real cluster it then missed a segment that had been
 zeroed during the stop, because it lay before the saved position, and the next pass was ten minutes away. A resumed log is now
