@@ -144,7 +144,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      */
     public static StorageConfig createDefault(long machineMemoryBytes, long volumeBytes) {
         int walFileBytes = 16 * MIB;
-        int walFileCount = Math.clamp(volumeBytes / 8 / walFileBytes, 4, 64);
+        int walFileCount = Math.clamp(volumeBytes / 8 / walFileBytes, 4, 256);
         int spanFileCount = Math.clamp(volumeBytes / 32 / walFileBytes, walFileCount / 2, Integer.MAX_VALUE);
         return new StorageConfig(
                 new Memory(Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB), 2 * KIB, 128 * KIB),

@@ -98,7 +98,9 @@ public final class SegmentFiles {
                 context.background().getLoop().recordProgress();
             }
         }
-        context.scheduler().recordSyncs(paths.size());
+        if (!paths.isEmpty()) {
+            context.scheduler().recordSyncs(paths.size());
+        }
     }
 
     public void syncDirectory() throws IOException {

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class WalFilePool {
     private static final int MIN_SPARE_FILE_COUNT = 8;
 
+    /** A checkpoint of thousands of busy logs can outlast this many files. Only then does the WAL grow to its maximum. */
+    private static final int MAX_NORMAL_FILE_COUNT = 64;
+
     private final int maxFileCount;
+    private final int normalFileCount;
     private final Deque<WalFile> liveFiles;
     private final Deque<WalFile> freeFiles;
     private final Deque<WalFile> spareSharedFiles;
@@ -27,6 +31,7 @@ public final class WalFilePool {
     WalFilePool(
             int maxFileCount, List<WalFile> liveFiles, List<WalFile> unusedFiles, int nextIndex, int sharedEndIndex) {
         this.maxFileCount = maxFileCount;
+        this.normalFileCount = Math.min(maxFileCount, MAX_NORMAL_FILE_COUNT);
         this.liveFiles = new ArrayDeque<>(liveFiles);
         this.freeFiles = new ArrayDeque<>();
         this.spareSharedFiles = new ArrayDeque<>();
@@ -55,9 +60,9 @@ public final class WalFilePool {
                 .orElse(sharedEndIndex);
     }
 
-    /** The live share of the maximum file count. */
+    /** The live share of the normal file count, which may exceed 1. */
     public synchronized double getLiveFraction() {
-        return (double) liveFiles.size() / maxFileCount;
+        return (double) liveFiles.size() / normalFileCount;
     }
 
     /** Starts early enough that the rest of the WAL takes the appends that arrive meanwhile. */
@@ -100,7 +105,8 @@ public final class WalFilePool {
     /** The spare files grow with the live ones, so an idle directory stays small and a busy one gets ahead. */
     synchronized boolean needsNewFile() {
         int spareCount = Math.min(MIN_SPARE_FILE_COUNT, maxFileCount / 2) + countLiveRecycledFiles();
-        return getFileCount() < maxFileCount && freeFiles.size() < spareCount;
+        boolean mayGrow = getFileCount() < normalFileCount || freeFiles.size() < MIN_SPARE_FILE_COUNT;
+        return mayGrow && getFileCount() < maxFileCount && freeFiles.size() < spareCount;
     }
 
     synchronized boolean isRunningOut() {
