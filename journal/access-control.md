@@ -3,7 +3,7 @@
 ## No API without a decision
 
 The usual authorization bug is a new API that nobody checks. A central table keyed by API would fail only at run time, so
-`ApiRegistry.register` takes an `AccessRule`, and omitting it does not compile. Rules for a whole request run before the
+`ApiRegistry.registerApi` takes an `AccessRule`, and omitting it does not compile. Rules for a whole request run before the
 handler. Requests with several resources are checked in the handler; filtering them centrally would need a split and a
 merge for each schema, and Produce addresses its batches by position. To cover that gap, `AuthorizationTest` builds a
 request from the schema of every advertised version of every API and expects a refusal.

@@ -18,10 +18,10 @@ final class Logging {
         configureOutput(System.err, Level.WARN, Level.ERROR);
     }
 
-    static void configureForNode() {
+    /** {@code lifecycleLogger} keeps level INFO, because scripts wait for its "is serving" line. */
+    static void configureForNode(String lifecycleLogger) {
         configureOutput(System.out, Level.INFO, Level.WARN);
-        // Scripts wait for its "is serving" line.
-        getContext().getLogger(ServerCommand.class).setLevel(Level.INFO);
+        getContext().getLogger(lifecycleLogger).setLevel(Level.INFO);
     }
 
     /** Waits a bounded time for the queued lines. */

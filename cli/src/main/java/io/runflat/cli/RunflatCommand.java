@@ -10,7 +10,6 @@ import io.runflat.cli.operator.PartitionCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.IVersionProvider;
 
 /** The entry point that {@code bin/runflat} starts. */
 @Command(
@@ -18,7 +17,7 @@ import picocli.CommandLine.IVersionProvider;
         description =
                 "A replicated log broker that speaks the Kafka protocol and keeps its latency when a disk stalls.",
         mixinStandardHelpOptions = true,
-        versionProvider = RunflatCommand.VersionProvider.class,
+        versionProvider = VersionProvider.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             DemoCommand.class,
@@ -33,22 +32,11 @@ import picocli.CommandLine.IVersionProvider;
 public final class RunflatCommand {
     private RunflatCommand() {}
 
-    static final class VersionProvider implements IVersionProvider {
-        @Override
-        public String[] getVersion() {
-            return new String[] {"Runflat " + readVersion()};
-        }
-    }
-
     public static void main(String[] arguments) {
         Logging.configureForTool();
         CommandLine commandLine = new CommandLine(new RunflatCommand());
         // This benchmark speaks the internal protocol, which the bench module does not know.
         Objects.requireNonNull(commandLine.getSubcommands().get("bench")).addSubcommand(new ControllerBenchCommand());
         System.exit(commandLine.setExpandAtFiles(false).execute(arguments));
-    }
-
-    static String readVersion() {
-        return Objects.requireNonNullElse(RunflatCommand.class.getPackage().getImplementationVersion(), "(unpackaged)");
     }
 }

@@ -64,10 +64,10 @@ final class ServerCommand implements Callable<Integer> {
             spec.commandLine().getOut().println("Valid configuration of " + describeNode(config));
             return ExitCode.OK;
         }
-        Logging.configureForNode();
+        Logging.configureForNode(LOG.getName());
         LOG.info(
                 "Starting Runflat {} on {} cores and {} MiB as {}",
-                RunflatCommand.readVersion(),
+                VersionProvider.readVersion(),
                 machine.coreCount(),
                 machine.memoryBytes() >> 20,
                 describeNode(config));

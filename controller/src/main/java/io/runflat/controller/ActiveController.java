@@ -174,31 +174,34 @@ final class ActiveController {
             return;
         }
         switch (body) {
-            case RegisterBrokerRequest request -> serve(request, registrations::registerBroker, responder);
-            case AlterPartitionsRequest request -> serve(request, proposals::alterPartitions, responder);
-            case ReportPositionsRequest request -> serve(request, recoveries::reportPositions, responder);
-            case AllocateProducerIdsRequest request -> serve(request, this::allocateProducerIds, responder);
-            case DescribeQuorumRequest request -> serve(request, _ -> describeQuorum(), responder);
+            case RegisterBrokerRequest request -> serveRequest(request, registrations::registerBroker, responder);
+            case AlterPartitionsRequest request -> serveRequest(request, proposals::alterPartitions, responder);
+            case ReportPositionsRequest request -> serveRequest(request, recoveries::reportPositions, responder);
+            case AllocateProducerIdsRequest request -> serveRequest(request, this::allocateProducerIds, responder);
+            case DescribeQuorumRequest request -> serveRequest(request, _ -> describeQuorum(), responder);
             case CreateTopicsRequest request ->
                 deferredRequests.runOrDefer(
                         () -> request.topics().stream().anyMatch(topic -> tombstones.isReleaseExpected(topic.name())),
-                        () -> serveAdmin(request, topics::createTopics, responder),
+                        () -> serveAdminRequest(request, topics::createTopics, responder),
                         responder);
-            case CreatePartitionsRequest request -> serveAdmin(request, topics::createPartitions, responder);
+            case CreatePartitionsRequest request -> serveAdminRequest(request, topics::createPartitions, responder);
             case DeleteTopicsRequest request -> {
-                serveAdmin(request, topics::deleteTopics, responder);
+                serveAdminRequest(request, topics::deleteTopics, responder);
                 brokers.requireWrittenVersionForUnfencing();
             }
-            case AlterTopicConfigsRequest request -> serveAdmin(request, topicConfigs::alterConfigs, responder);
-            case AlterBrokerConfigsRequest request -> serveAdmin(request, brokerConfigs::alterConfigs, responder);
-            case UnregisterBrokerRequest request -> serveAdmin(request, registrations::unregisterBroker, responder);
-            case CreateAclsRequest request -> serveAdmin(request, security::createAcls, responder);
-            case DeleteAclsRequest request -> serveAdmin(request, security::deleteAcls, responder);
-            case AlterCredentialsRequest request -> serveAdmin(request, security::alterCredentials, responder);
-            case AlterQuotasRequest request -> serveAdmin(request, security::alterQuotas, responder);
-            case AlterReassignmentsRequest request -> serveAdmin(request, reassignments::alterReassignments, responder);
+            case AlterTopicConfigsRequest request -> serveAdminRequest(request, topicConfigs::alterConfigs, responder);
+            case AlterBrokerConfigsRequest request ->
+                serveAdminRequest(request, brokerConfigs::alterConfigs, responder);
+            case UnregisterBrokerRequest request ->
+                serveAdminRequest(request, registrations::unregisterBroker, responder);
+            case CreateAclsRequest request -> serveAdminRequest(request, security::createAcls, responder);
+            case DeleteAclsRequest request -> serveAdminRequest(request, security::deleteAcls, responder);
+            case AlterCredentialsRequest request -> serveAdminRequest(request, security::alterCredentials, responder);
+            case AlterQuotasRequest request -> serveAdminRequest(request, security::alterQuotas, responder);
+            case AlterReassignmentsRequest request ->
+                serveAdminRequest(request, reassignments::alterReassignments, responder);
             case ElectLeadersRequest request ->
-                serveAdmin(
+                serveAdminRequest(
                         request, this::electLeaders, responder, () -> preferredElections.haveHandoversEnded(request));
         }
         if (writer.isBatchLarge()) {
@@ -206,19 +209,20 @@ final class ActiveController {
         }
     }
 
-    private <R, Q extends ControllerRequest<R>> void serve(Q request, Function<Q, R> handler, Responder responder) {
+    private <R, Q extends ControllerRequest<R>> void serveRequest(
+            Q request, Function<Q, R> handler, Responder responder) {
         long recordCount = writer.getRecordCount();
         byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
         responses.sendAfterCommit(responder, body, writer.getRecordCount() > recordCount);
     }
 
-    private <R, Q extends ControllerRequest<R>> void serveAdmin(
+    private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
             Q request, Function<Q, R> handler, Responder responder) {
-        serveAdmin(request, handler, responder, () -> true);
+        serveAdminRequest(request, handler, responder, () -> true);
     }
 
     /** The next request of an admin client may go to any broker, and must find the effect of this one there. */
-    private <R, Q extends ControllerRequest<R>> void serveAdmin(
+    private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
             Q request, Function<Q, R> handler, Responder responder, BooleanSupplier condition) {
         long recordCount = writer.getRecordCount();
         byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));

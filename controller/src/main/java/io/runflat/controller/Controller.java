@@ -94,7 +94,7 @@ public final class Controller {
     private void closeNow() {
         if (!closed) {
             closed = true;
-            deactivate();
+            stopActiveController();
             updateStatus();
             heartbeats.close();
             requests.close();
@@ -157,13 +157,13 @@ public final class Controller {
                     term,
                     highestBrokerVersion,
                     active.getAppendedVersion());
-            deactivate();
+            stopActiveController();
             outdated = true;
             updateStatus();
         }
     }
 
-    private void activate() {
+    private void startActiveController() {
         lastLedTerm = term;
         LOG.info("Controller {} leads term {} at metadata version {}", config.nodeId(), term, committed.getVersion());
         active = new ActiveController(config, loop, transport, random, new MetadataWriter(term, committed, log, loop));
@@ -173,7 +173,7 @@ public final class Controller {
         }
     }
 
-    private void deactivate() {
+    private void stopActiveController() {
         if (active != null) {
             LOG.info("Controller {} is no longer active in term {}", config.nodeId(), lastLedTerm);
             active.close();
@@ -216,7 +216,7 @@ public final class Controller {
         @Override
         public void onCommit(Position position, byte[] entry) {
             if (position.term() != lastLedTerm) {
-                deactivate();
+                stopActiveController();
             }
             if (committed.applyEntry(position, entry)) {
                 feed.addEntry(entry);
@@ -230,7 +230,7 @@ public final class Controller {
 
         @Override
         public void onSnapshot(Position position, byte[] snapshot) {
-            deactivate();
+            stopActiveController();
             committed.loadSnapshot(position, snapshot);
             feed.clearEntries();
             if (!closed) {
@@ -249,11 +249,11 @@ public final class Controller {
             if (closed || (isLeader && newTerm == lastLedTerm)) {
                 return;
             }
-            deactivate();
+            stopActiveController();
             outdated = false;
             term = newTerm;
             if (isLeader) {
-                activate();
+                startActiveController();
             }
             updateStatus();
         }

@@ -50,15 +50,4 @@ public record ControllerConfig(
                 DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 DEFAULT_WITNESS_INTERVAL_MS);
     }
-
-    public static ControllerConfig createDefault(int nodeId, String clusterId, SortedMap<Integer, Endpoint> voters) {
-        return new ControllerConfig(
-                nodeId,
-                clusterId,
-                voters,
-                DEFAULT_SESSION_TIMEOUT_MS,
-                DEFAULT_RECOVERY_WAIT_MS,
-                DEFAULT_PLACEMENT_WIDTH,
-                true);
-    }
 }

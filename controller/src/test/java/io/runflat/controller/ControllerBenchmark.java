@@ -40,7 +40,7 @@ class ControllerBenchmark {
                 .forEach(id -> cluster.getBroker(id).process.pause());
         CreateTopicsRequest.Topic topic =
                 new CreateTopicsRequest.Topic("large", PARTITION_COUNT, 3, List.of(), Map.of());
-        measure("create 60,000 partitions", () -> {
+        measureOperation("create 60,000 partitions", () -> {
             int entryCount = cluster.log.committed.size();
             var _ = cluster.sendAsync(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false));
             cluster.waitUntil(() -> cluster.log.committed.size() > entryCount, 1_000);
@@ -48,9 +48,10 @@ class ControllerBenchmark {
         });
         for (int round = 1; round <= 3; round++) {
             List<AlterPartitionsRequest> requests = createProposals();
-            measure("commit " + requests.size() + " requests of 10 partition changes", () -> sendAll(requests));
+            measureOperation(
+                    "commit " + requests.size() + " requests of 10 partition changes", () -> sendAll(requests));
             int brokerId = 10 * round;
-            measure("fence a broker and move its leaderships", () -> {
+            measureOperation("fence a broker and move its leaderships", () -> {
                 cluster.crashBroker(brokerId);
                 cluster.scheduler.runForMs(5);
             });
@@ -94,11 +95,11 @@ class ControllerBenchmark {
         CommittedMetadata metadata = new CommittedMetadata();
         cluster.log.committed.forEach(entry -> metadata.applyEntry(new Position(entry.term(), 0), entry.bytes()));
         byte[] snapshot = metadata.createSnapshot();
-        measure("encode a snapshot of " + snapshot.length + " bytes", metadata::createSnapshot);
-        measure("load that snapshot", () -> metadata.loadSnapshot(Position.NONE, snapshot));
+        measureOperation("encode a snapshot of " + snapshot.length + " bytes", metadata::createSnapshot);
+        measureOperation("load that snapshot", () -> metadata.loadSnapshot(Position.NONE, snapshot));
     }
 
-    private static void measure(String description, Runnable action) {
+    private static void measureOperation(String description, Runnable action) {
         long startNanos = System.nanoTime();
         action.run();
         System.out.printf("%6d ms  %s%n", (System.nanoTime() - startNanos) / 1_000_000, description);

@@ -6,6 +6,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.client.ClusterMember;
 import io.runflat.controller.client.ControllerClient;
 import io.runflat.controller.protocol.AlterPartitionsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
@@ -59,7 +60,8 @@ final class TestCluster {
         restartControllers(log, CLUSTER_ID);
         SimulatedProcess clientProcess = scheduler.createProcess("client");
         clientLoop = clientProcess.createLoop("main");
-        client = new ControllerClient(VOTERS, clientLoop, network.createTransport(clientProcess, CLIENT_ENDPOINT));
+        client = new ControllerClient(
+                VOTERS, clientLoop, network.createTransport(clientProcess, CLIENT_ENDPOINT), new ClusterMember() {});
         client.start();
         for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
             startBroker(brokerId, createDirectory());
@@ -75,7 +77,14 @@ final class TestCluster {
             SimulatedProcess process = scheduler.createProcess(endpoint.host());
             EventLoop loop = process.createLoop("main");
             Controller controller = new Controller(
-                    ControllerConfig.createDefault(nodeId, clusterId, VOTERS),
+                    new ControllerConfig(
+                            nodeId,
+                            clusterId,
+                            VOTERS,
+                            ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
+                            ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
+                            ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
+                            /* autoLeaderRebalance= */ true),
                     loop,
                     network.createTransport(process, endpoint),
                     log.createMember(nodeId, loop),

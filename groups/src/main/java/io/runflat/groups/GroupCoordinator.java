@@ -2,9 +2,9 @@ package io.runflat.groups;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.groups.log.GroupLogReplayer;
+import io.runflat.groups.log.GroupLogReplayer.Progress;
 import io.runflat.groups.log.LogEntry.StoredOffset;
-import io.runflat.groups.log.LogReplayer;
-import io.runflat.groups.log.LogReplayer.Progress;
 import io.runflat.groups.log.LogTrimmer;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
@@ -40,7 +40,7 @@ final class GroupCoordinator {
     private final EventLoop loop;
     private final Partition partition;
     private final RandomGenerator random;
-    private final LogReplayer replayer;
+    private final GroupLogReplayer replayer;
     private final LogWriter writer;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
@@ -55,7 +55,7 @@ final class GroupCoordinator {
         this.partition = partition;
         this.random = random;
         this.storeMemory = memory.reserveBytes(0);
-        this.replayer = new LogReplayer(partition);
+        this.replayer = new GroupLogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
     }
 

@@ -1,10 +1,10 @@
 package io.runflat.groups;
 
 import io.runflat.common.EventLoop;
+import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.GroupStore;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
-import io.runflat.groups.log.LogReplayer;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.Group;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveGroups {
     private final SortedMap<String, Group> groups = new TreeMap<>();
-    private final LogReplayer replayer;
+    private final GroupLogReplayer replayer;
     private final GroupContext context;
 
     /** Requires a replayer that is caught up, as do all requests. */
@@ -47,7 +47,7 @@ final class LiveGroups {
             GroupMemory memory,
             EventLoop loop,
             RandomGenerator random,
-            LogReplayer replayer,
+            GroupLogReplayer replayer,
             LogWriter writer) {
         this.replayer = replayer;
         this.context = new GroupContext(config, memory, loop, random, writer, this::removeGroup);

@@ -3,12 +3,12 @@ package io.runflat.groups;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.ExpiredOffset;
 import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
 import io.runflat.groups.log.LogEntry.StoredOffset;
-import io.runflat.groups.log.LogReplayer;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.Group;
@@ -42,7 +42,7 @@ final class OffsetManager {
     private final GroupConfig config;
     private final GroupMemory memory;
     private final Shard shard;
-    private final LogReplayer replayer;
+    private final GroupLogReplayer replayer;
     private final LogWriter writer;
     private final LiveGroups liveGroups;
 
@@ -50,7 +50,7 @@ final class OffsetManager {
             GroupConfig config,
             GroupMemory memory,
             Shard shard,
-            LogReplayer replayer,
+            GroupLogReplayer replayer,
             LogWriter writer,
             LiveGroups liveGroups) {
         this.config = config;

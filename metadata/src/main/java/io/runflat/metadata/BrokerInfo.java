@@ -34,11 +34,7 @@ public record BrokerInfo(
             DirectoryId id,
             DirectoryHealth health,
             long witnessSequence,
-            @Nullable List<PartitionId> damagedPartitions) {
-        public Directory(DirectoryId id, DirectoryHealth health, long witnessSequence) {
-            this(id, health, witnessSequence, null);
-        }
-    }
+            @Nullable List<PartitionId> damagedPartitions) {}
 
     /** Returns whether the broker last reported that it cannot read some committed records of the partition. */
     public boolean hasDamagedReplica(PartitionId partitionId) {

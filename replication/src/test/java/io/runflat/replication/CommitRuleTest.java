@@ -95,7 +95,7 @@ class CommitRuleTest {
         cluster.getBroker(3).setDiskStalled(false);
         cluster.waitUntil(() -> cluster.getBroker(3).getLog().getDurableOffset() == 1);
         cluster.getBroker(stalledBrokerId).setDiskStalled(true);
-        cluster.elect(2, List.of(2, 3));
+        cluster.electLeader(2, List.of(2, 3));
         cluster.scheduler.runForMs(500);
         Partition partition = cluster.getBroker(2).getPartition();
         assertThat(partition.isMarkerCommitted()).isFalse();
@@ -108,12 +108,12 @@ class CommitRuleTest {
 
     @Test
     void deposedLeaderCannotCommitAfterFollowersApplyTheElection() {
-        cluster.elect(2, List.of(1, 2, 3), 2, 3);
+        cluster.electLeader(2, List.of(1, 2, 3), 2, 3);
         AppendResult result = leader.append(7);
         cluster.scheduler.runForMs(200);
         assertThat(result.isDone()).isFalse();
 
-        cluster.publish();
+        cluster.publishImage();
         assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         cluster.commitValues(8);
         cluster.waitForCatchUp(1);
@@ -124,7 +124,7 @@ class CommitRuleTest {
     void needsDurableCopiesAmongTargetsOnceReassignmentCanComplete() {
         cluster.replicas = List.of(1, 2, 3, 4);
         cluster.targetReplicas = List.of(1, 3, 4);
-        cluster.publish();
+        cluster.publishImage();
         cluster.waitUntil(() -> !cluster.proposals.isEmpty());
         cluster.commitIsr(1, 2, 3, 4);
         cluster.waitUntil(() -> cluster.proposals.getLast().action() == Action.COMPLETE_REASSIGNMENT);
@@ -144,7 +144,7 @@ class CommitRuleTest {
         cluster.getBroker(3).setDiskStalled(true);
         cluster.commitValues(7);
         cluster.minInsyncReplicas = 3;
-        cluster.publish();
+        cluster.publishImage();
         cluster.scheduler.runForMs(500);
         assertThat(cluster.proposals).isEmpty();
 
@@ -154,8 +154,8 @@ class CommitRuleTest {
 
     @Test
     void leaderOfEarlierEpochDoesNotServeFollowersOfItsNextLeadership() {
-        cluster.elect(2, List.of(1, 2, 3), 2, 3);
-        cluster.elect(1, List.of(1, 2, 3), 2, 3);
+        cluster.electLeader(2, List.of(1, 2, 3), 2, 3);
+        cluster.electLeader(1, List.of(1, 2, 3), 2, 3);
         leader.append(7);
         cluster.scheduler.runForMs(200);
 
@@ -219,7 +219,7 @@ class CommitRuleTest {
 
         // The write completes behind the election in the shard's queue, and the marker is never written.
         successor.setShardStalled(true);
-        cluster.elect(2, List.of(2, 3));
+        cluster.electLeader(2, List.of(2, 3));
         successor.setDiskStalled(false);
         cluster.scheduler.runForMs(20);
         successor.setDiskStalled(true);
@@ -238,7 +238,7 @@ class CommitRuleTest {
         follower.fileSystem.setFull(true);
         cluster.waitUntil(() -> follower.directory.getHealth() == DirectoryHealth.FULL);
 
-        cluster.elect(3, List.of(2, 3));
+        cluster.electLeader(3, List.of(2, 3));
 
         cluster.waitUntil(() -> cluster.getBroker(3).getPartition().isMarkerCommitted());
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(7L);

@@ -52,7 +52,7 @@ class FollowerFuzzTest extends FuzzTest {
             peer = new RawPeer(cluster.scheduler, cluster.network, leader.endpoint);
             SERVICES.forEach(peer::registerService);
             cluster.leaderEpoch = LEADER_EPOCH - 1;
-            cluster.elect(1, List.of(1, 2));
+            cluster.electLeader(1, List.of(1, 2));
             corruptSegment();
             cluster.waitUntil(() -> SERVICES.stream().allMatch(service -> peer.findFirstMessage(service) != null));
         }

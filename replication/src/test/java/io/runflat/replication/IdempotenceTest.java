@@ -40,7 +40,7 @@ class IdempotenceTest {
         for (int sequence = 0; sequence < 7; sequence++) {
             sendAndWait(0, sequence);
         }
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         for (int sequence = 2; sequence < 8; sequence++) {
             assertThat(sendAndWait(0, sequence).baseOffset).isEqualTo(sequence);
         }
@@ -63,7 +63,7 @@ class IdempotenceTest {
         assertThat(cluster.waitForResult(duplicate).error).isEqualTo(PartitionError.DUPLICATE_SEQUENCE_NUMBER);
         assertThat(duplicate.baseOffset).isEqualTo(-1);
 
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.DUPLICATE_SEQUENCE_NUMBER);
         assertThat(cluster.getBroker(2).readCommitted()).hasSize(6);
     }
@@ -71,7 +71,7 @@ class IdempotenceTest {
     @Test
     void newLeaderHoldsBatchesThatOvertookTheirPredecessor() {
         sendAndWait(0, 0);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         AppendResult third = send(0, 3);
         AppendResult second = send(0, 2);
         cluster.scheduler.runForMs(10);
@@ -85,9 +85,9 @@ class IdempotenceTest {
     @Test
     void heldBatchIsRefusedWhenLeadershipEnds() {
         sendAndWait(0, 0);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         AppendResult early = send(0, 2);
-        cluster.elect(3, List.of(1, 2, 3));
+        cluster.electLeader(3, List.of(1, 2, 3));
         assertThat(early.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
@@ -106,7 +106,7 @@ class IdempotenceTest {
         assertThat(sendAndWait(0, 50).baseOffset).isZero();
         assertThat(sendAndWait(0, 51).baseOffset).isEqualTo(1);
 
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         assertThat(sendAndWait(0, 50).baseOffset).isZero();
         assertThat(cluster.getBroker(2).readCommitted()).containsExactly(50L, 51L);
     }
@@ -127,7 +127,7 @@ class IdempotenceTest {
         sendAndWait(0, 0);
         assertThat(cluster.waitForResult(cluster.getBroker(2).append(1, PRODUCER_ID, 0, 1)).error)
                 .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
 
         assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
@@ -152,10 +152,10 @@ class IdempotenceTest {
         cluster.isolate(1);
         send(0, 1);
         cluster.scheduler.runForMs(20);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         cluster.network.unblockAllLinks();
         cluster.commitValues(100);
-        cluster.elect(1, List.of(1, 2, 3));
+        cluster.electLeader(1, List.of(1, 2, 3));
 
         assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(2);
     }
@@ -187,7 +187,7 @@ class IdempotenceTest {
 
         assertThat(cluster.waitForResult(cluster.getBroker(1).append(1, 7, 0, 1)).error)
                 .isEqualTo(PartitionError.NONE);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
 
         assertThat(cluster.waitForResult(cluster.getBroker(2).append(1, 7, 0, 1)).baseOffset)
                 .isEqualTo(1);

@@ -76,7 +76,7 @@ class IsrProposalTest {
         assertThat(cluster.proposals).isEmpty();
 
         cluster.getBroker(2).fenced = true;
-        cluster.publish();
+        cluster.publishImage();
         assertThat(cluster.waitForProposal().isr()).contains(3);
         assertThat(follower.directory.getHealth()).isEqualTo(DirectoryHealth.DEGRADED);
     }
@@ -84,7 +84,7 @@ class IsrProposalTest {
     @Test
     void admitsNoFollowerBeforeTheMarkerIsDurableOnIt() {
         follower.setDiskStalled(true);
-        cluster.elect(2, List.of(1, 2));
+        cluster.electLeader(2, List.of(1, 2));
         cluster.scheduler.runForMs(1_000);
         assertThat(cluster.proposals).isEmpty();
 
@@ -99,7 +99,7 @@ class IsrProposalTest {
         cluster.network.blockLink(leader.endpoint, follower.endpoint);
         cluster.commitValues(7);
         follower.fenced = false;
-        cluster.publish();
+        cluster.publishImage();
         cluster.scheduler.runForMs(1_000);
         assertThat(cluster.proposals).isEmpty();
     }
@@ -109,7 +109,7 @@ class IsrProposalTest {
         follower.fenced = true;
         cluster.commitIsr(1, 2);
         follower.fenced = false;
-        cluster.publish(1);
+        cluster.publishImage(1);
         cluster.scheduler.runForMs(1_000);
         assertThat(cluster.proposals).isEmpty();
     }
@@ -149,7 +149,7 @@ class IsrProposalTest {
         follower.setDiskStalled(true);
         AppendResult appended = leader.append(7);
         cluster.handoverTarget = 2;
-        cluster.publish();
+        cluster.publishImage();
         AppendResult held = leader.append(8);
         AppendResult early = cluster.getBroker(2).append(9);
         cluster.scheduler.runForMs(100);
@@ -161,7 +161,7 @@ class IsrProposalTest {
         assertThat(appended.error).isEqualTo(PartitionError.NONE);
         assertThat(held.isDone()).isFalse();
 
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         assertThat(held.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(cluster.waitForResult(early).baseOffset).isEqualTo(1);
     }
@@ -169,7 +169,7 @@ class IsrProposalTest {
     @Test
     void appendsIdempotentBatchesDuringHandoverAndRecognizesTheirRetries() {
         cluster.handoverTarget = 2;
-        cluster.publish();
+        cluster.publishImage();
         assertThat(cluster.proposals).extracting(Proposal::action).containsExactly(Action.COMPLETE_HANDOVER);
         AppendResult committed = leader.append(7, 100, 0, 0);
         cluster.scheduler.runForMs(50);
@@ -179,7 +179,7 @@ class IsrProposalTest {
         follower.setDiskStalled(true);
         AppendResult inDoubt = leader.append(8, 100, 0, 1);
         cluster.waitUntil(() -> cluster.getBroker(2).getLog().getEndOffset() == 2);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         assertThat(inDoubt.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
         follower.setDiskStalled(false);
@@ -205,7 +205,7 @@ class IsrProposalTest {
     @Test
     void resumesAppendsWhenHandoverDoesNotComplete() {
         cluster.handoverTarget = 2;
-        cluster.publish();
+        cluster.publishImage();
         cluster.commitValues(7);
         assertThat(leader.readCommitted()).containsExactly(7L);
     }

@@ -59,7 +59,7 @@ class LeaderFuzzTest extends FuzzTest {
         cluster.commitValues(0, 1, 2);
         cluster.getBroker(3).crash();
         cluster.leaderEpoch++;
-        cluster.elect(1, List.of(1, 2));
+        cluster.electLeader(1, List.of(1, 2));
         cluster.commitValues(3);
         leader.execute(() -> leader.getPartition().advanceLogStartOffset(1, 1_000, _ -> {}));
 
@@ -75,7 +75,7 @@ class LeaderFuzzTest extends FuzzTest {
         cluster.network.resetConnections(cluster.getBroker(3).endpoint, 1);
         cluster.scheduler.runForMs(10);
         cluster.getBroker(3).fenced = true;
-        cluster.elect(1, List.of(1, 2));
+        cluster.electLeader(1, List.of(1, 2));
         cluster.commitValues(4);
         assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L);
     }

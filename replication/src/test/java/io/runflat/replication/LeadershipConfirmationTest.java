@@ -32,7 +32,7 @@ class LeadershipConfirmationTest {
     @Test
     void oneFollowerThatAppliedTheDeletionEndsTheConfirmation() {
         cluster.topicDeleted = true;
-        cluster.publish(3);
+        cluster.publishImage(3);
         assertThat(isConfirmed()).isFalse();
     }
 

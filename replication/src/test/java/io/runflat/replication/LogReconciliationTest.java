@@ -30,7 +30,7 @@ class LogReconciliationTest {
         first.crash();
         second.crash();
         second.start();
-        cluster.elect(PartitionInfo.NO_BROKER, List.of());
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
         cluster.waitUntil(() -> cluster.positionReports.stream().anyMatch(report -> report.brokerId() == 2));
 
         assertThat(cluster.positionReports)
@@ -47,10 +47,10 @@ class LogReconciliationTest {
         cluster.isolate(2);
         first.append(100);
         first.append(101);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         second.append(200);
         cluster.scheduler.runForMs(20);
-        cluster.elect(1, List.of(1, 2, 3));
+        cluster.electLeader(1, List.of(1, 2, 3));
         cluster.network.unblockAllLinks();
 
         cluster.commitValues(2);
@@ -64,7 +64,7 @@ class LogReconciliationTest {
         cluster.isolate(1);
         cluster.isolate(2);
         for (int election = 0; election < 6; election++) {
-            cluster.elect(2 - election % 2, List.of(1, 2, 3));
+            cluster.electLeader(2 - election % 2, List.of(1, 2, 3));
         }
         cluster.network.unblockAllLinks();
 
@@ -81,7 +81,7 @@ class LogReconciliationTest {
         cluster.scheduler.runForMs(20);
         first.setDiskStalled(true);
         third.setDiskStalled(true);
-        cluster.elect(2, List.of(1, 2, 3));
+        cluster.electLeader(2, List.of(1, 2, 3));
         TestBroker.AppendResult result = second.append(7);
         cluster.network.unblockAllLinks();
         cluster.scheduler.runForMs(1_000);
@@ -98,7 +98,7 @@ class LogReconciliationTest {
         cluster.network.blockLink(first.endpoint, second.endpoint);
         first.append(100);
         cluster.scheduler.runForMs(20);
-        cluster.elect(2, List.of(2, 3), 2, 3);
+        cluster.electLeader(2, List.of(2, 3), 2, 3);
         cluster.network.unblockAllLinks();
 
         cluster.commitValues(7);
@@ -128,7 +128,7 @@ class LogReconciliationTest {
 
         restartWiped(third);
         cluster.waitForCatchUp(3);
-        cluster.elect(3, List.of(1, 2, 3));
+        cluster.electLeader(3, List.of(1, 2, 3));
         assertThat(third.readCommitted())
                 .isEqualTo(LongStream.range(990, 1_000).boxed().toList());
         assertThat(cluster.waitForResult(third.append(1, 42, 0, 0)).baseOffset).isZero();
@@ -153,12 +153,12 @@ class LogReconciliationTest {
         third.crash();
         third.fileSystem.wipeDisk();
         third.start();
-        cluster.elect(3, List.of(3));
+        cluster.electLeader(3, List.of(3));
         cluster.scheduler.runForMs(1_000);
         assertThat(second.readCommitted()).containsExactly(1L, 2L);
 
         cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
-        cluster.elect(3, List.of(3));
+        cluster.electLeader(3, List.of(3));
         cluster.waitForCatchUp(2);
         assertThat(second.readCommitted()).isEmpty();
     }
@@ -186,7 +186,7 @@ class LogReconciliationTest {
         third.start();
         assertThat(third.getLog()).isNotNull();
         cluster.topicDeleted = true;
-        cluster.publish();
+        cluster.publishImage();
         assertThat(third.getLog()).isNull();
         assertThat(first.getPartition()).isNull();
     }
@@ -199,7 +199,7 @@ class LogReconciliationTest {
         broker.crash();
         broker.start();
         cluster.topicId = new TopicId(2, 2);
-        cluster.elect(1, List.of(1, 2));
+        cluster.electLeader(1, List.of(1, 2));
 
         assertThat(broker.directory.getLogStore(0).getLogs()).singleElement().satisfies(log -> {
             assertThat(log.getPartitionId().topicId()).isEqualTo(cluster.topicId);
@@ -231,13 +231,13 @@ class LogReconciliationTest {
                         TestBroker.BATCH_SIZE,
                         true,
                         (source, index, length, _) -> batch.writeBytes(source, index, length));
-        cluster.elect(PartitionInfo.NO_BROKER, List.of(1, 2));
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of(1, 2));
         for (long size = 0; size < StorageConfig.createTiny().memory().budgetBytes(); size += TestBroker.BATCH_SIZE) {
             RecordBatches.setPosition(batch, 0, 0, follower.getLog().getEndOffset());
             follower.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
         }
 
-        cluster.elect(1, List.of(1, 2));
+        cluster.electLeader(1, List.of(1, 2));
         cluster.commitValues(1);
         cluster.waitForCatchUp(3);
 

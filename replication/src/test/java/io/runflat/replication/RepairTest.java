@@ -87,7 +87,7 @@ class RepairTest {
         assertThat(second.getLog().getEndOffset()).isEqualTo(offset);
 
         third.start();
-        cluster.publish();
+        cluster.publishImage();
         cluster.waitForCatchUp(2);
 
         assertThat(second.readCommitted()).isEqualTo(VALUES);
@@ -99,7 +99,7 @@ class RepairTest {
         cluster.commitIsr(1, 2, 3);
         cluster.commitValues(RECORD_COUNT);
         first.crash();
-        cluster.elect(2, List.of(2, 3));
+        cluster.electLeader(2, List.of(2, 3));
         wipeReplica(cluster.getBroker(3));
         cluster.waitForCatchUp(3);
 
@@ -165,7 +165,7 @@ class RepairTest {
         broker.fileSystem.wipeDisk();
         broker.start();
         cluster.isr = cluster.isr.stream().filter(id -> id != broker.id).toList();
-        cluster.publish();
+        cluster.publishImage();
     }
 
     private ReadStatus readOffset(TestBroker broker, long offset) {

@@ -112,7 +112,7 @@ final class TestBroker {
 
     BrokerInfo createInfo() {
         List<BrokerInfo.Directory> directories =
-                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, 0));
+                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, 0, null));
         return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false);
     }
 

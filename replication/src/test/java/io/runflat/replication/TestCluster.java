@@ -56,7 +56,7 @@ final class TestCluster implements ControllerChannel {
 
     TestCluster() {
         brokers.forEach(TestBroker::start);
-        publish();
+        publishImage();
         waitUntil(() -> getBroker(1).getPartition().isMarkerCommitted());
     }
 
@@ -65,7 +65,7 @@ final class TestCluster implements ControllerChannel {
     }
 
     /** Sends an image with a new partition epoch to the given brokers, or to all. */
-    void publish(int... brokerIds) {
+    void publishImage(int... brokerIds) {
         version++;
         ClusterImage image = createImage();
         for (TestBroker broker : brokers) {
@@ -76,17 +76,17 @@ final class TestCluster implements ControllerChannel {
         scheduler.runForMs(20);
     }
 
-    void elect(int newLeader, List<Integer> newIsr, int... brokerIds) {
+    void electLeader(int newLeader, List<Integer> newIsr, int... brokerIds) {
         leader = newLeader;
         leaderEpoch++;
         isr = newIsr;
         handoverTarget = PartitionInfo.NO_BROKER;
-        publish(brokerIds);
+        publishImage(brokerIds);
     }
 
     void commitIsr(Integer... newIsr) {
         isr = List.of(newIsr);
-        publish();
+        publishImage();
     }
 
     void isolate(int brokerId) {

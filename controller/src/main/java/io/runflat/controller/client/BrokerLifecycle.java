@@ -82,7 +82,7 @@ public final class BrokerLifecycle {
         this.verifier = new ControllerVerifier(identity.clusterId(), directories, loop.getClock(), this::handleRefusal);
         this.client = new ControllerClient(controllers, loop, transport, new Member());
         this.registrar = new BrokerRegistrar(
-                identity, loop, client, directories, metadata, random, this::handleRegistration, this::fail);
+                identity, loop, client, directories, metadata, random, this::handleRegistration, this::failBroker);
         this.publisher = new ImagePublisher(loop, metadata, directories, this::handleAppliedImage);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
     }
@@ -138,7 +138,7 @@ public final class BrokerLifecycle {
         phase = Phase.STARTING_DIRECTORIES;
         directories.startAll(verifier.getFormationId(), () -> {
             if (directories.haveAllFailed()) {
-                fail("Every directory of log.dirs has failed");
+                failBroker("Every directory of log.dirs has failed");
             } else if (phase == Phase.STARTING_DIRECTORIES) {
                 phase = Phase.FOLLOWING_METADATA;
                 publishMetadata();
@@ -153,10 +153,11 @@ public final class BrokerLifecycle {
         }
         if (broker == null) {
             if (publisher.getAppliedImage().brokers().containsKey(identity.brokerId())) {
-                fail("Broker " + identity.brokerId() + " was unregistered while it was fenced");
+                failBroker("Broker " + identity.brokerId() + " was unregistered while it was fenced");
             }
         } else if (broker.epoch() > brokerEpoch) {
-            fail("Another process at " + broker.internalEndpoint() + " has registered with node.id=" + broker.id());
+            failBroker(
+                    "Another process at " + broker.internalEndpoint() + " has registered with node.id=" + broker.id());
         } else if (broker.epoch() == brokerEpoch) {
             publisher.publishIfNewer();
         }
@@ -178,11 +179,11 @@ public final class BrokerLifecycle {
         if (phase == Phase.FOLLOWING_METADATA) {
             LOG.error("{}", message);
         } else {
-            fail(message);
+            failBroker(message);
         }
     }
 
-    private void fail(String message) {
+    private void failBroker(String message) {
         if (phase != Phase.CLOSED) {
             closeNow();
             onFatalError.accept(message);
@@ -193,7 +194,7 @@ public final class BrokerLifecycle {
         phase = Phase.CLOSED;
         registrar.close();
         client.close();
-        shutdown.finish();
+        shutdown.finishShutdown();
     }
 
     private final class Member implements ClusterMember {

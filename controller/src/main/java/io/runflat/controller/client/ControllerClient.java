@@ -43,11 +43,6 @@ public final class ControllerClient implements ControllerChannel {
     private long pingAgeMs;
     private boolean closed;
 
-    /** Creates a client for a process that is not a broker. */
-    public ControllerClient(SortedMap<Integer, Endpoint> controllers, EventLoop loop, Transport transport) {
-        this(controllers, loop, transport, new ClusterMember() {});
-    }
-
     public ControllerClient(
             SortedMap<Integer, Endpoint> controllers, EventLoop loop, Transport transport, ClusterMember member) {
         this.loop = loop;
@@ -73,7 +68,7 @@ public final class ControllerClient implements ControllerChannel {
                 tickTask.cancel();
             }
             locator.close();
-            List.copyOf(calls.values()).forEach(call -> call.fail(ControllerError.TIMED_OUT));
+            List.copyOf(calls.values()).forEach(call -> call.failCall(ControllerError.TIMED_OUT));
         });
     }
 
@@ -87,11 +82,11 @@ public final class ControllerClient implements ControllerChannel {
         loop.execute(() -> {
             Call<R> call = new Call<>(request, response -> callbackLoop.execute(() -> callback.accept(response)));
             if (closed || calls.size() >= MAX_PENDING_CALLS) {
-                call.fail(closed ? ControllerError.TIMED_OUT : ControllerError.THROTTLING_QUOTA_EXCEEDED);
+                call.failCall(closed ? ControllerError.TIMED_OUT : ControllerError.THROTTLING_QUOTA_EXCEEDED);
                 return;
             }
             calls.put(call.correlationId, call);
-            call.timeout = loop.scheduleMs(timeoutMs, () -> call.fail(ControllerError.TIMED_OUT));
+            call.timeout = loop.scheduleMs(timeoutMs, () -> call.failCall(ControllerError.TIMED_OUT));
             sendCall(call);
         });
     }
@@ -148,7 +143,7 @@ public final class ControllerClient implements ControllerChannel {
         if (error == ControllerError.NOT_CONTROLLER) {
             call.inFlight = false;
         } else {
-            call.fail(error);
+            call.failCall(error);
         }
     }
 
@@ -212,7 +207,7 @@ public final class ControllerClient implements ControllerChannel {
             calls.values().stream()
                     .filter(call -> call.inFlight)
                     .toList()
-                    .forEach(call -> call.fail(ControllerError.TIMED_OUT));
+                    .forEach(call -> call.failCall(ControllerError.TIMED_OUT));
         }
     }
 
@@ -229,14 +224,14 @@ public final class ControllerClient implements ControllerChannel {
         }
 
         void decodeResponse(byte[] body) {
-            complete(ControllerServices.getResponseCodec(request).decode(body));
+            completeCall(ControllerServices.getResponseCodec(request).decode(body));
         }
 
-        void fail(ControllerError error) {
-            complete(request.createErrorResponse(error));
+        void failCall(ControllerError error) {
+            completeCall(request.createErrorResponse(error));
         }
 
-        private void complete(R response) {
+        private void completeCall(R response) {
             calls.remove(correlationId);
             if (timeout != null) {
                 timeout.cancel();

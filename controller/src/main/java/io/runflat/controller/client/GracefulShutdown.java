@@ -36,25 +36,25 @@ final class GracefulShutdown {
 
     void start(long timeoutMs) {
         started = true;
-        loop.scheduleMs(timeoutMs, this::finish);
+        loop.scheduleMs(timeoutMs, this::finishShutdown);
     }
 
     void handleAppliedImage(ClusterImage image) {
         BrokerInfo broker = image.brokers().get(brokerId);
         if (started && !handedOver && broker != null && broker.shuttingDown() && !hasPendingHandover(image)) {
             handedOver = true;
-            loop.scheduleMs(LEADER_HINT_PERIOD_MS, this::finish);
+            loop.scheduleMs(LEADER_HINT_PERIOD_MS, this::finishShutdown);
         }
     }
 
     void handleTick(boolean hasController) {
         timeWithoutControllerMs = hasController ? 0 : timeWithoutControllerMs + ControllerLink.TICK_MS;
         if (started && timeWithoutControllerMs >= MAX_TIME_WITHOUT_CONTROLLER_MS) {
-            finish();
+            finishShutdown();
         }
     }
 
-    void finish() {
+    void finishShutdown() {
         completion.complete(null);
     }
 

@@ -30,7 +30,7 @@ final class LeadershipPolicy {
     /** A broker outside the ISR, or {@code NO_BROKER}, counts as unavailable. */
     ReplicaCondition getCondition(PartitionChange change, int brokerId) {
         return change.getIsr().contains(brokerId)
-                ? ReplicaCondition.evaluate(state.getBroker(brokerId), change.getDirectoryId(brokerId))
+                ? ReplicaCondition.evaluateReplica(state.getBroker(brokerId), change.getDirectoryId(brokerId))
                 : ReplicaCondition.UNAVAILABLE;
     }
 

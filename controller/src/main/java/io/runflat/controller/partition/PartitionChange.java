@@ -8,7 +8,7 @@ import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The next state of a partition while it is being decided. {@link #build} derives the epochs. */
+/** The next state of a partition while it is being decided. {@link #buildPartition} derives the epochs. */
 public final class PartitionChange {
     private final PartitionInfo previous;
     private List<Integer> replicas;
@@ -151,7 +151,7 @@ public final class PartitionChange {
                 || !createPartition(previous.partitionEpoch()).equals(previous);
     }
 
-    PartitionInfo build() {
+    PartitionInfo buildPartition() {
         checkState(replicas.containsAll(isr), "ISR is not a subset of the replicas", isr, replicas);
         checkState(leader == NO_BROKER || isr.contains(leader), "Leader is not in the ISR", leader, isr);
         return createPartition(previous.partitionEpoch() + 1);

@@ -85,7 +85,7 @@ public final class PartitionControl {
             return;
         }
         PartitionInfo previous = change.getPrevious();
-        PartitionInfo next = change.build();
+        PartitionInfo next = change.buildPartition();
         writer.writeRecord(new MetadataRecord.Partition(partitionId, next));
         countChanges(previous, next);
         if (next.handoverTarget() == NO_BROKER) {

@@ -133,7 +133,7 @@ public final class RecoveryElections {
             Answer answer = election.answers.get(brokerId);
             BrokerInfo broker = state.getBroker(brokerId);
             if (answer != null && answer.brokerEpoch() == broker.epoch()) {
-                ReplicaCondition condition = ReplicaCondition.evaluate(broker, answer.directoryId());
+                ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, answer.directoryId());
                 boolean intact = answer.directoryId().equals(partition.getDirectoryId(brokerId));
                 if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
                     candidates.add(new Candidate(brokerId, answer.directoryId(), answer.position(), intact, condition));

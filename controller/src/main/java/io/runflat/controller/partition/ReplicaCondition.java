@@ -12,7 +12,7 @@ enum ReplicaCondition {
     /** The broker is fenced or the directory has failed. Such a replica never leads. */
     UNAVAILABLE;
 
-    static ReplicaCondition evaluate(BrokerInfo broker, DirectoryId directoryId) {
+    static ReplicaCondition evaluateReplica(BrokerInfo broker, DirectoryId directoryId) {
         ReplicaCondition directoryCondition = switch (broker.getDirectoryHealth(directoryId)) {
             case HEALTHY -> HEALTHY;
             case DEGRADED -> DEGRADED;

@@ -50,7 +50,7 @@ final class LogRecovery {
                 obsoleteFiles.add(segment.file());
                 continue;
             }
-            SegmentScanner.Result result = SegmentScanner.scanSegment(segment.file(), segment.startIndex());
+            RaftSegmentScanner.Result result = RaftSegmentScanner.scanSegment(segment.file(), segment.startIndex());
             boolean isTail = segment.endIndex() == OPEN && segment.equals(segments.getLast());
             if (!isTail && result.lastPosition().index() != segment.endIndex()) {
                 throw new MalformedDataException(segment.file() + " is valid only up to " + result.lastPosition());
@@ -76,7 +76,7 @@ final class LogRecovery {
         return Positions.getHigher(lastPosition, snapshotPosition);
     }
 
-    private static void truncateTail(FileSystem fileSystem, Path file, SegmentScanner.Result result)
+    private static void truncateTail(FileSystem fileSystem, Path file, RaftSegmentScanner.Result result)
             throws IOException {
         if (result.torn()) {
             LOG.warn("Truncating the torn tail of {} after {}", file, result.lastPosition());

@@ -43,7 +43,7 @@ final class RatisSettings {
     }
 
     private static void configureLog(RaftProperties properties) {
-        // SegmentScanner relies on at most one unsynced entry.
+        // RaftSegmentScanner relies on at most one unsynced entry.
         Log.setForceSyncNum(properties, 1);
         // Recording the commit index would double the number of entries.
         Log.setLogMetadataEnabled(properties, false);

@@ -110,7 +110,7 @@ class ReassignmentPlannerTest {
     }
 
     private void addBroker(int id) {
-        var directory = new BrokerInfo.Directory(new DirectoryId(id + 1L), DirectoryHealth.HEALTHY, 0);
+        var directory = new BrokerInfo.Directory(new DirectoryId(id + 1L), DirectoryHealth.HEALTHY, 0, null);
         BrokerInfo broker = new BrokerInfo(
                 id,
                 1,

@@ -116,9 +116,9 @@ class ReplicaPlacerTest {
         MetadataState state = new MetadataState();
         for (int id = 0; id < brokerCount; id++) {
             List<BrokerInfo.Directory> directories = List.of(
-                    new BrokerInfo.Directory(new DirectoryId(3L * id + 1), DirectoryHealth.HEALTHY, 0),
-                    new BrokerInfo.Directory(new DirectoryId(3L * id + 2), DirectoryHealth.FULL, 0),
-                    new BrokerInfo.Directory(new DirectoryId(3L * id + 3), DirectoryHealth.HEALTHY, 0));
+                    new BrokerInfo.Directory(new DirectoryId(3L * id + 1), DirectoryHealth.HEALTHY, 0, null),
+                    new BrokerInfo.Directory(new DirectoryId(3L * id + 2), DirectoryHealth.FULL, 0, null),
+                    new BrokerInfo.Directory(new DirectoryId(3L * id + 3), DirectoryHealth.HEALTHY, 0, null));
             String rack = rackCount == 0 ? null : "rack-" + id % rackCount;
             BrokerInfo broker =
                     new BrokerInfo(id, 1, rack, Map.of(), new Endpoint("host", id), 1, directories, false, false);

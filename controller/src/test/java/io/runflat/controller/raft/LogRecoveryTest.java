@@ -132,7 +132,7 @@ class LogRecoveryTest {
     private static byte[] readFrames(Path segment) throws IOException {
         return Arrays.copyOf(
                 Files.readAllBytes(segment),
-                SegmentScanner.scanSegment(segment, 0).validSize());
+                RaftSegmentScanner.scanSegment(segment, 0).validSize());
     }
 
     private Path writeSegment(String name, long startIndex, long endIndex) throws IOException {

@@ -14,7 +14,7 @@ import java.util.List;
  * Bounds the leader's log: writes a snapshot of the committed state, one chunk at a time, and then raises the log start
  * offset to the offset at which the snapshot was taken. Owned by the shard's event loop, for one leader epoch.
  *
- * <p>It trims only for a snapshot that {@link LogReplayer} has read back completely. So an interrupted snapshot is
+ * <p>It trims only for a snapshot that {@link GroupLogReplayer} has read back completely. So an interrupted snapshot is
  * harmless, and a new leader finishes the trim that its predecessor missed.
  */
 public final class LogTrimmer {
@@ -24,7 +24,7 @@ public final class LogTrimmer {
     private final Partition partition;
     private final EventLoop loop;
     private final GroupConfig config;
-    private final LogReplayer replayer;
+    private final GroupLogReplayer replayer;
     private final LogWriter writer;
     private final Runnable onIdle;
     private boolean busy;
@@ -35,7 +35,7 @@ public final class LogTrimmer {
             Partition partition,
             EventLoop loop,
             GroupConfig config,
-            LogReplayer replayer,
+            GroupLogReplayer replayer,
             LogWriter writer,
             Runnable onIdle) {
         this.partition = partition;

@@ -43,21 +43,21 @@ public final class AclApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_ACLS,
                 1,
                 3,
                 DescribeAclsRequestData.class,
                 AccessRule.requireClusterOperation(AclOperation.DESCRIBE),
                 this::describeAcls);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.CREATE_ACLS,
                 1,
                 3,
                 CreateAclsRequestData.class,
                 AccessRule.requireClusterOperation(AclOperation.ALTER),
                 this::createAcls);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DELETE_ACLS,
                 1,
                 3,

@@ -48,14 +48,14 @@ public final class AlterConfigsApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.ALTER_CONFIGS,
                 0,
                 2,
                 AlterConfigsRequestData.class,
                 AccessRule.checkInHandler(),
                 this::replaceConfigs);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.INCREMENTAL_ALTER_CONFIGS,
                 0,
                 1,

@@ -40,7 +40,7 @@ public final class DescribeConfigsApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_CONFIGS,
                 1,
                 4,

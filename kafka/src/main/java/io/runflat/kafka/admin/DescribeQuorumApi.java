@@ -31,7 +31,7 @@ public final class DescribeQuorumApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_QUORUM,
                 0,
                 2,

@@ -41,7 +41,7 @@ public final class LogDirsApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_LOG_DIRS,
                 1,
                 5,

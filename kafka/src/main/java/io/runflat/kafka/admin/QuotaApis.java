@@ -47,14 +47,14 @@ public final class QuotaApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_CLIENT_QUOTAS,
                 0,
                 1,
                 DescribeClientQuotasRequestData.class,
                 AccessRule.requireClusterOperation(AclOperation.DESCRIBE_CONFIGS),
                 this::describeQuotas);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.ALTER_CLIENT_QUOTAS,
                 0,
                 1,

@@ -47,21 +47,21 @@ public final class ReplicaAdminApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.ELECT_LEADERS,
                 0,
                 2,
                 ElectLeadersRequestData.class,
                 AccessRule.requireClusterOperation(AclOperation.ALTER),
                 this::electLeaders);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
                 0,
                 1,
                 AlterPartitionReassignmentsRequestData.class,
                 AccessRule.requireClusterOperation(AclOperation.ALTER),
                 this::alterReassignments);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.LIST_PARTITION_REASSIGNMENTS,
                 0,
                 0,

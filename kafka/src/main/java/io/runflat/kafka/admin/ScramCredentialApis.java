@@ -48,14 +48,14 @@ public final class ScramCredentialApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS,
                 0,
                 0,
                 DescribeUserScramCredentialsRequestData.class,
                 AccessRule.requireClusterOperation(AclOperation.DESCRIBE),
                 this::describeCredentials);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
                 0,
                 0,

@@ -64,21 +64,21 @@ public final class TopicApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.CREATE_TOPICS,
                 2,
                 7,
                 CreateTopicsRequestData.class,
                 AccessRule.checkInHandler(),
                 this::createTopics);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DELETE_TOPICS,
                 1,
                 6,
                 DeleteTopicsRequestData.class,
                 AccessRule.checkInHandler(),
                 this::deleteTopics);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.CREATE_PARTITIONS,
                 0,
                 3,

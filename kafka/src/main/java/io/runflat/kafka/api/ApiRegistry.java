@@ -27,7 +27,7 @@ public final class ApiRegistry {
     private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
 
     /** {@code requestType} is the generated class of {@code key}, such as {@code JoinGroupRequestData}. */
-    public <Q extends ApiMessage> void register(
+    public <Q extends ApiMessage> void registerApi(
             ApiKeys key,
             int minVersion,
             int maxVersion,

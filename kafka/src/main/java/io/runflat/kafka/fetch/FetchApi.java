@@ -29,7 +29,7 @@ public final class FetchApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.FETCH, 4, 18, FetchRequestData.class, AccessRule.checkInHandler(), this::handleRequest);
     }
 

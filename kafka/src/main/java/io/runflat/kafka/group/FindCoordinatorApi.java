@@ -34,7 +34,7 @@ final class FindCoordinatorApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.FIND_COORDINATOR,
                 0,
                 6,

@@ -41,16 +41,16 @@ final class GroupAdminApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_GROUPS,
                 0,
                 6,
                 DescribeGroupsRequestData.class,
                 AccessRule.checkInHandler(),
                 this::describeGroups);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.LIST_GROUPS, 0, 5, ListGroupsRequestData.class, AccessRule.checkInHandler(), this::listGroups);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DELETE_GROUPS,
                 0,
                 3,

@@ -50,28 +50,28 @@ final class MembershipApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.JOIN_GROUP,
                 0,
                 9,
                 JoinGroupRequestData.class,
                 AccessRule.requireGroupOperation(AclOperation.READ, JoinGroupRequestData::groupId),
                 this::joinGroup);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.SYNC_GROUP,
                 0,
                 5,
                 SyncGroupRequestData.class,
                 AccessRule.requireGroupOperation(AclOperation.READ, SyncGroupRequestData::groupId),
                 this::syncGroup);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.HEARTBEAT,
                 0,
                 4,
                 HeartbeatRequestData.class,
                 AccessRule.requireGroupOperation(AclOperation.READ, HeartbeatRequestData::groupId),
                 this::sendHeartbeat);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.LEAVE_GROUP,
                 0,
                 5,

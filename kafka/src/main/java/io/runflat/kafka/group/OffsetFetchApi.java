@@ -51,7 +51,7 @@ final class OffsetFetchApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.OFFSET_FETCH,
                 1,
                 10,

@@ -46,14 +46,14 @@ final class OffsetWriteApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.OFFSET_COMMIT,
                 2,
                 10,
                 OffsetCommitRequestData.class,
                 AccessRule.requireGroupOperation(AclOperation.READ, OffsetCommitRequestData::groupId),
                 this::commitOffsets);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.OFFSET_DELETE,
                 0,
                 0,

@@ -19,7 +19,7 @@ public final class ApiVersionsApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.API_VERSIONS,
                 0,
                 5,

@@ -44,9 +44,9 @@ public final class MetadataApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.METADATA, 0, 13, MetadataRequestData.class, AccessRule.checkInHandler(), this::handleMetadata);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DESCRIBE_CLUSTER,
                 0,
                 2,

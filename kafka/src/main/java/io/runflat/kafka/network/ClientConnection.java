@@ -44,8 +44,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final ConnectionLimits limits;
     private final ClientSession session;
     private final RequestMetrics metrics;
-    private final FrameDecoder.SizeRange requestSizes;
-    private final FrameDecoder frames;
+    private final RequestFrameDecoder.SizeRange requestSizes;
+    private final RequestFrameDecoder frames;
     private final ResponseQueue responses;
     /** A Fetch behind another Fetch, or a request that waits for heap. */
     private @Nullable ByteBuf blockedFrame;
@@ -76,9 +76,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.registry = registry;
         this.limits = limits;
         this.session = session;
-        this.requestSizes = new FrameDecoder.SizeRange(
-                FrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
-        this.frames = new FrameDecoder(channel.alloc(), limits.requestMemory());
+        this.requestSizes = new RequestFrameDecoder.SizeRange(
+                RequestFrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
+        this.frames = new RequestFrameDecoder(channel.alloc(), limits.requestMemory());
         this.responses = new ResponseQueue(this, limits.responseMemory());
     }
 
@@ -236,11 +236,11 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         return muteNanos == 0 && responses.hasCapacity();
     }
 
-    private FrameDecoder.SizeRange getFrameSizes() {
+    private RequestFrameDecoder.SizeRange getFrameSizes() {
         return session.isAuthenticated()
                 ? requestSizes
-                : new FrameDecoder.SizeRange(
-                        session.expectsRawToken() ? 1 : FrameDecoder.MIN_FRAME_BYTES,
+                : new RequestFrameDecoder.SizeRange(
+                        session.expectsRawToken() ? 1 : RequestFrameDecoder.MIN_FRAME_BYTES,
                         session.getLimits().maxUnauthenticatedRequestBytes(),
                         "sasl.server.max.receive.size");
     }

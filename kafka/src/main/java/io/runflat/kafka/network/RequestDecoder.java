@@ -17,8 +17,6 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Decodes a frame and selects its handler. */
 final class RequestDecoder {
-    /** The limit for APIs other than Produce, whose fields are all copied to the heap. */
-    static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
 
     record DecodedRequest(
             ApiRegistry.Api api,
@@ -54,9 +52,9 @@ final class RequestDecoder {
             throw new MalformedDataException(
                     api.key().name + " follows the end of the SASL session; see connections.max.reauth.ms");
         }
-        if (api.key() != ApiKeys.PRODUCE && frame.readableBytes() > MAX_CONTROL_REQUEST_BYTES) {
+        if (api.key() != ApiKeys.PRODUCE && frame.readableBytes() > RequestReader.MAX_CONTROL_REQUEST_BYTES) {
             throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
-                    + MAX_CONTROL_REQUEST_BYTES);
+                    + RequestReader.MAX_CONTROL_REQUEST_BYTES);
         }
         RequestReader reader = new RequestReader(frame.nioBuffer().slice());
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));

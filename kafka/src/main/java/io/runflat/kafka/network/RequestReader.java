@@ -14,6 +14,9 @@ final class RequestReader extends ByteBufferAccessor {
     static final int MAX_ARRAY_LENGTH = 65_536;
     static final int MAX_FIELD_COUNT = 1_000_000;
 
+    /** The limit for APIs other than Produce, whose fields are all copied to the heap. */
+    static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
+
     private final IntArrayList recordRanges = new IntArrayList();
     private int fieldCount;
     private long copiedBytes;
@@ -51,9 +54,9 @@ final class RequestReader extends ByteBufferAccessor {
     @Override
     public byte[] readArray(int length) {
         copiedBytes += length;
-        if (copiedBytes > RequestDecoder.MAX_CONTROL_REQUEST_BYTES) {
+        if (copiedBytes > MAX_CONTROL_REQUEST_BYTES) {
             throw new MalformedDataException(
-                    "request has more than " + RequestDecoder.MAX_CONTROL_REQUEST_BYTES + " bytes besides its records");
+                    "request has more than " + MAX_CONTROL_REQUEST_BYTES + " bytes besides its records");
         }
         return super.readArray(length);
     }

@@ -20,14 +20,14 @@ public final class SaslApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.SASL_HANDSHAKE,
                 0,
                 1,
                 SaslHandshakeRequestData.class,
                 AccessRule.allowBeforeAuthentication(),
                 (request, context) -> selectMechanism(request, (InFlightRequest) context));
-        registry.register(
+        registry.registerApi(
                 ApiKeys.SASL_AUTHENTICATE,
                 0,
                 2,

@@ -30,7 +30,7 @@ public final class ListOffsetsApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.LIST_OFFSETS,
                 1,
                 11,

@@ -38,14 +38,14 @@ public final class LogRangeApis implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.OFFSET_FOR_LEADER_EPOCH,
                 2,
                 4,
                 OffsetForLeaderEpochRequestData.class,
                 AccessRule.checkInHandler(),
                 this::findEpochEnds);
-        registry.register(
+        registry.registerApi(
                 ApiKeys.DELETE_RECORDS,
                 0,
                 2,

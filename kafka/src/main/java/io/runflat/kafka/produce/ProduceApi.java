@@ -26,7 +26,7 @@ public final class ProduceApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.PRODUCE, 3, 13, ProduceRequestData.class, AccessRule.checkInHandler(), this::handleRequest);
     }
 

@@ -31,21 +31,21 @@ final class ProducePipeline {
 
     private final ClientConnection connection;
     private final Shards shards;
-    private final List<AppendQueue> queues;
+    private final List<ValidationQueue> queues;
     private final RetryFence<UnresolvedPartition> unknownPartitions = new RetryFence<>();
 
     ProducePipeline(ClientConnection connection, Shards shards, Executor decompressionExecutor) {
         this.connection = connection;
         this.shards = shards;
         this.queues = shards.getShards().stream()
-                .map(shard -> new AppendQueue(shard, decompressionExecutor))
+                .map(shard -> new ValidationQueue(shard, decompressionExecutor))
                 .toList();
     }
 
     void submitRequest(ProduceRequestData data, InFlightRequest request) {
         ProduceOperation operation = new ProduceOperation(data, request, shards);
         List<ShardAppend> appends = new ArrayList<>(queues.size());
-        for (AppendQueue queue : queues) {
+        for (ValidationQueue queue : queues) {
             appends.add(new ShardAppend(operation, queue));
         }
         unknownPartitions.removeExpired(operation);
@@ -102,7 +102,7 @@ final class ProducePipeline {
             ShardAppend append = appends.get(shardIndex);
             if (!append.isEmpty()) {
                 operation.addPart();
-                AppendQueue queue = queues.get(shardIndex);
+                ValidationQueue queue = queues.get(shardIndex);
                 connection.runOnShard(queue.getShard(), () -> queue.addAppend(append));
             }
         }

@@ -50,7 +50,7 @@ public final class ProducerIdApi implements ApiFamily {
 
     @Override
     public void registerHandlers(ApiRegistry registry) {
-        registry.register(
+        registry.registerApi(
                 ApiKeys.INIT_PRODUCER_ID,
                 0,
                 5,

@@ -34,7 +34,7 @@ final class ShardAppend {
     private static final ApiError NOT_LEADER_ERROR = new ApiError(Errors.NOT_LEADER_OR_FOLLOWER);
 
     private final ProduceOperation operation;
-    private final AppendQueue queue;
+    private final ValidationQueue queue;
     private final List<Batch> batches = new ArrayList<>();
     private int batchBytes;
     private int validatedCount;
@@ -44,7 +44,7 @@ final class ShardAppend {
     private int committedBytes;
     private long appendTimeNanos;
 
-    ShardAppend(ProduceOperation operation, AppendQueue queue) {
+    ShardAppend(ProduceOperation operation, ValidationQueue queue) {
         this.operation = operation;
         this.queue = queue;
     }

@@ -37,7 +37,7 @@ public final class AclSet {
     public int computeAllowedOperations(
             String principal, String host, ResourceType type, String name, boolean allowIfNoAcl) {
         List<Acl> candidates = new ArrayList<>(getPatternAcls(type, name, false));
-        candidates.addAll(getPatternAcls(type, Acl.WILDCARD, false));
+        candidates.addAll(getPatternAcls(type, ResourcePattern.WILDCARD_NAME, false));
         for (int length : prefixLengths) {
             if (length <= name.length()) {
                 candidates.addAll(getPatternAcls(type, name.substring(0, length), true));

@@ -119,7 +119,8 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         if (catchUpStores.isEmpty()
                 && (target.kind() == SessionKind.LIVE || pacer.hasBudget())
                 && (target.kind() != SessionKind.THROTTLED
-                        || shard.getFollowerThrottle().tryAcquire(shard, consumedBytes))) {
+                        || shard.getFollowerThrottle()
+                                .tryAcquire(shard.getImage().overrides(), consumedBytes))) {
             releasedBytes += consumedBytes;
             consumedBytes = 0;
         }

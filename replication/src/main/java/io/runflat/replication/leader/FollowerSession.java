@@ -141,7 +141,8 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     }
 
     private void releaseCredit() {
-        if (kind != SessionKind.THROTTLED || shard.getLeaderThrottle().tryAcquire(shard, withheldCreditBytes)) {
+        if (kind != SessionKind.THROTTLED
+                || shard.getLeaderThrottle().tryAcquire(shard.getImage().overrides(), withheldCreditBytes)) {
             creditBytes += withheldCreditBytes;
             withheldCreditBytes = 0;
         }

@@ -50,7 +50,7 @@ final class IsrPolicy {
         if (isr.size() >= replica.getInfo().minInsyncReplicas()) {
             CodeProbes.recordHit("replication.isr_shrink_proposed");
             removed.forEach(member -> member.lag.recordRemoval(shard.getTimeMs()));
-            proposer.propose(Action.CHANGE_ISR, isr, List.of());
+            proposer.proposeChange(Action.CHANGE_ISR, isr, List.of());
         }
     }
 
@@ -76,7 +76,7 @@ final class IsrPolicy {
         }
         if (!admissions.isEmpty()) {
             CodeProbes.recordHit("replication.isr_admission_proposed");
-            proposer.propose(Action.CHANGE_ISR, isr, admissions);
+            proposer.proposeChange(Action.CHANGE_ISR, isr, admissions);
         }
     }
 
@@ -102,9 +102,9 @@ final class IsrPolicy {
         if (!proposer.hasOpenProposal() && info.handoverTarget() == PartitionInfo.NO_BROKER) {
             if (replicaSet.canDropOldReplicas(highWatermark)
                     && !info.isReassignmentAwaitingRepair(replica.getId(), shard::findBroker)) {
-                proposer.propose(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
+                proposer.proposeChange(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
             } else if (copyCountRaised && replicaSet.hasRequiredCopies(highWatermark)) {
-                proposer.propose(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
+                proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }
         return copyCountRaised || !info.targetReplicas().isEmpty();

@@ -36,12 +36,12 @@ final class IsrProposer {
         return openProposal != null;
     }
 
-    void propose(Action action, List<Integer> isr, List<Admission> admissions) {
+    void proposeChange(Action action, List<Integer> isr, List<Admission> admissions) {
         PartitionInfo info = replica.getInfo();
         Proposal proposal =
                 new Proposal(replica.getId(), info.leaderEpoch(), info.partitionEpoch(), action, isr, admissions);
         openProposal = proposal;
-        send(proposal);
+        sendProposal(proposal);
     }
 
     /** The partition epoch changed or the leadership ended. */
@@ -49,8 +49,8 @@ final class IsrProposer {
         openProposal = null;
     }
 
-    private void send(Proposal proposal) {
-        batcher.submit(proposal, error -> onResponse(proposal, error));
+    private void sendProposal(Proposal proposal) {
+        batcher.submitProposal(proposal, error -> onResponse(proposal, error));
     }
 
     private void onResponse(Proposal proposal, ControllerError error) {
@@ -60,14 +60,14 @@ final class IsrProposer {
             }
             case TIMED_OUT, NOT_CONTROLLER -> {
                 CodeProbes.recordHit("replication.proposal_retried");
-                retryIfOpen(proposal, () -> send(proposal));
+                retryIfOpen(proposal, () -> sendProposal(proposal));
             }
             default -> {
                 CodeProbes.recordHit("replication.proposal_refused");
                 LOG.debug("Controller refused {} for {}: {}", proposal, replica, error);
                 retryIfOpen(
                         proposal,
-                        () -> propose(Action.CHANGE_ISR, replica.getInfo().isr(), List.of()));
+                        () -> proposeChange(Action.CHANGE_ISR, replica.getInfo().isr(), List.of()));
             }
         }
     }

@@ -149,7 +149,7 @@ public final class Leader {
         if (endOffset <= log.getCommittedOffset()) {
             callback.onAppendComplete(PartitionError.NONE, baseOffset);
         } else {
-            pendingAppends.add(baseOffset, endOffset, shard.getTimeMs() + timeoutMs, callback);
+            pendingAppends.addAppend(baseOffset, endOffset, shard.getTimeMs() + timeoutMs, callback);
             tickTask.activate();
         }
     }
@@ -159,7 +159,7 @@ public final class Leader {
             callback.accept(PartitionError.OFFSET_OUT_OF_RANGE);
             return;
         }
-        pendingLogStarts.add(offset, shard.getTimeMs() + timeoutMs, callback);
+        pendingLogStarts.addRequest(offset, shard.getTimeMs() + timeoutMs, callback);
         log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
         streams.scheduleSend(0);
         tickTask.activate();
@@ -252,7 +252,7 @@ public final class Leader {
 
     private void proposeHandover() {
         if (isDraining() && log.getCommittedOffset() >= drainOffset && !proposer.hasOpenProposal()) {
-            proposer.propose(Action.COMPLETE_HANDOVER, replica.getInfo().isr(), List.of());
+            proposer.proposeChange(Action.COMPLETE_HANDOVER, replica.getInfo().isr(), List.of());
         }
     }
 

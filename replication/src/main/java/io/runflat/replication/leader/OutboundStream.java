@@ -87,12 +87,12 @@ final class OutboundStream implements BatchSink {
 
     /** Ends the stream and tells the follower where to subscribe again. The log is not used afterwards. */
     void close(SessionKind sessionKind) {
-        detach();
+        detachFromSession();
         nextSession = sessionKind;
         scheduleSend(0);
     }
 
-    private void detach() {
+    private void detachFromSession() {
         closed = true;
         follower.stream = null;
         session.removeStream(id);
@@ -133,7 +133,7 @@ final class OutboundStream implements BatchSink {
             writeSnapshot(message, log.createSnapshot());
         } else if (epochEnd.epoch() != sentEpoch || epochEnd.offset() < sentOffset) {
             LeaderMessages.writeDiverged(message, id, epochEnd);
-            detach();
+            detachFromSession();
         }
         return !closed;
     }

@@ -18,7 +18,7 @@ final class PendingAppends {
         return appends.isEmpty();
     }
 
-    void add(long baseOffset, long endOffset, long deadlineMs, AppendCallback callback) {
+    void addAppend(long baseOffset, long endOffset, long deadlineMs, AppendCallback callback) {
         nextDeadlineMs = appends.isEmpty() ? deadlineMs : Math.min(nextDeadlineMs, deadlineMs);
         appends.add(new Append(baseOffset, endOffset, deadlineMs, callback));
     }

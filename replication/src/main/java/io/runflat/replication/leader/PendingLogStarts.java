@@ -16,7 +16,7 @@ final class PendingLogStarts {
         return requests.isEmpty();
     }
 
-    void add(long startOffset, long deadlineMs, Consumer<PartitionError> callback) {
+    void addRequest(long startOffset, long deadlineMs, Consumer<PartitionError> callback) {
         requests.add(new Request(startOffset, deadlineMs, callback));
     }
 

@@ -27,7 +27,7 @@ public final class ProposalBatcher {
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendBatch);
     }
 
-    void submit(Proposal proposal, Consumer<ControllerError> callback) {
+    void submitProposal(Proposal proposal, Consumer<ControllerError> callback) {
         proposals.add(proposal);
         callbacks.add(callback);
         sendTask.requestRunWithin(BATCH_DELAY_NANOS);

@@ -157,7 +157,7 @@ public final class RangeRepairer {
 
         void askNextPeer() {
             if (stopped || !isCorrupt()) {
-                complete(offset);
+                completeRequest(offset);
             } else if (peers.hasNext()) {
                 BrokerInfo peer = peers.next();
                 RepairClient connected = client;
@@ -171,7 +171,7 @@ public final class RangeRepairer {
                 if (lackingBrokerIds.containsAll(replica.getInfo().replicas())) {
                     declareLoss(new OffsetRange(offset, missingEndOffset));
                 }
-                complete(missingEndOffset);
+                completeRequest(missingEndOffset);
             }
         }
 
@@ -198,15 +198,15 @@ public final class RangeRepairer {
 
         private void writeBatches(ByteBuf batches) {
             int sizeBytes = batches.readableBytes();
-            ScheduledTask timeout = shard.getLoop().scheduleMs(WRITE_TIMEOUT_MS, () -> complete(rangeEndOffset));
+            ScheduledTask timeout = shard.getLoop().scheduleMs(WRITE_TIMEOUT_MS, () -> completeRequest(rangeEndOffset));
             damage.repairRange(batches, () -> {
                 timeout.cancel();
                 if (isCorrupt()) {
-                    complete(rangeEndOffset);
+                    completeRequest(rangeEndOffset);
                 } else {
                     CodeProbes.recordHit("replication.range_repaired");
                     repairedBytes += sizeBytes;
-                    complete(offset);
+                    completeRequest(offset);
                 }
             });
         }
@@ -231,7 +231,7 @@ public final class RangeRepairer {
             return range != null && range.containsOffset(offset);
         }
 
-        private void complete(long nextOffset) {
+        private void completeRequest(long nextOffset) {
             if (!completed) {
                 completed = true;
                 scheduler.submitStep(() -> startStep(nextOffset));

@@ -39,7 +39,7 @@ final class AppendQueue {
 
     void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         if (heldAppends.isEmpty() && !mustWait(source, index, length)) {
-            forward(source, index, length, timeoutMs, callback);
+            forwardAppend(source, index, length, timeoutMs, callback);
         } else {
             long deadlineMs = state.getShard().getTimeMs() + Math.min(timeoutMs, MAX_WAIT_MS);
             heldAppends.add(
@@ -61,7 +61,7 @@ final class AppendQueue {
                 return;
             }
             heldAppends.remove();
-            forward(batch, 0, length, append.timeoutMs(), append.callback());
+            forwardAppend(batch, 0, length, append.timeoutMs(), append.callback());
         }
     }
 
@@ -92,7 +92,7 @@ final class AppendQueue {
                 || state.getLog().exceedsUncommittedLimit(length);
     }
 
-    private void forward(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+    private void forwardAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         Leader leader = replica.findLeader();
         if (leader == null) {
             refuseAppend(source, index, PartitionError.NOT_LEADER_OR_FOLLOWER, callback);

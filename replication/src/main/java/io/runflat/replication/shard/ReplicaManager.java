@@ -1,5 +1,6 @@
 package io.runflat.replication.shard;
 
+import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.client.MetadataListener;
@@ -28,8 +29,9 @@ public final class ReplicaManager implements Shards, MetadataListener {
             boolean directoryMissing,
             Transport transport,
             ControllerChannel controller) {
-        CatchUpThrottle leaderThrottle = new CatchUpThrottle(BrokerSetting.LEADER_THROTTLED_RATE);
-        CatchUpThrottle followerThrottle = new CatchUpThrottle(BrokerSetting.FOLLOWER_THROTTLED_RATE);
+        Clock clock = shardLoops.getFirst().getClock();
+        CatchUpThrottle leaderThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.LEADER_THROTTLED_RATE);
+        CatchUpThrottle followerThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.FOLLOWER_THROTTLED_RATE);
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
                     ShardContext context =

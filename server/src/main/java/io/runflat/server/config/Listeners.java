@@ -1,6 +1,7 @@
 package io.runflat.server.config;
 
 import io.runflat.common.Endpoint;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,7 +41,7 @@ public record Listeners(
             throw values.createConflict(
                     Settings.INTER_BROKER_LISTENER_NAME, "expected one of the listeners " + configured.keySet());
         }
-        if (protocol.isPresent() && protocol.get() != SecurityProtocol.resolveProtocol(values, internalName)) {
+        if (protocol.isPresent() && protocol.get() != resolveProtocol(values, internalName)) {
             throw values.createConflict(
                     Settings.INTER_BROKER_PROTOCOL,
                     "the inter-broker listener " + internalName + " has another protocol");
@@ -59,6 +60,23 @@ public record Listeners(
                     "a controller has one listener, with a name in controller.listener.names " + names);
         }
         return createListeners(values, configured, new TreeMap<>(Map.of(name, voterEndpoint)), name);
+    }
+
+    /** As in Kafka, a listener that is named after a protocol uses that protocol unless it is mapped. */
+    static SecurityProtocol resolveProtocol(SettingValues values, String listenerName) {
+        Map<String, String> mapping =
+                toMap(values.findValue(Settings.LISTENER_SECURITY_PROTOCOL_MAP).orElse(List.of()));
+        String protocolName = mapping.getOrDefault(listenerName, listenerName);
+        if (Arrays.stream(SecurityProtocol.values())
+                .anyMatch(protocol -> protocol.name().equals(protocolName))) {
+            return SecurityProtocol.valueOf(protocolName);
+        }
+        if (mapping.values().stream().allMatch(PLAINTEXT::equals)) {
+            return SecurityProtocol.PLAINTEXT;
+        }
+        // In a secured cluster, a forgotten entry must not open a plaintext port.
+        throw values.createConflict(
+                Settings.LISTENER_SECURITY_PROTOCOL_MAP, "it has no entry for listener " + listenerName);
     }
 
     static <K extends Comparable<K>, V> NavigableMap<K, V> toMap(List<Map.Entry<K, V>> entries) {

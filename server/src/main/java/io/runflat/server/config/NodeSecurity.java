@@ -85,7 +85,7 @@ public final class NodeSecurity {
     }
 
     private SecurityProtocol getProtocol(String listenerName) {
-        return SecurityProtocol.resolveProtocol(values, listenerName);
+        return Listeners.resolveProtocol(values, listenerName);
     }
 
     private PrincipalMapper getPrincipalMapper(String listenerName) {

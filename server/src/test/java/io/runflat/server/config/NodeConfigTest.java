@@ -37,7 +37,15 @@ class NodeConfigTest {
         NodeConfig config = parseConfig("process.roles=controller;node.id=100");
         assertThat(config.getListeners().bound()).containsOnly(entry("CONTROLLER", new Endpoint("localhost", 9093)));
         ControllerConfig controllerConfig = config.createControllerConfig();
-        assertThat(controllerConfig).isEqualTo(ControllerConfig.createDefault(100, "test", controllerConfig.voters()));
+        assertThat(controllerConfig)
+                .isEqualTo(new ControllerConfig(
+                        100,
+                        "test",
+                        controllerConfig.voters(),
+                        ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
+                        ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
+                        ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
+                        /* autoLeaderRebalance= */ true));
     }
 
     @ParameterizedTest

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The decoder charges all that it holds to the budget. The caller takes over the charge for a returned frame's
  * readable bytes.
  */
-final class FrameDecoder {
+final class RequestFrameDecoder {
     /** API key, version, correlation ID and the length of the client ID. */
     static final int MIN_FRAME_BYTES = 10;
 
@@ -30,7 +30,7 @@ final class FrameDecoder {
     private int frameSize;
     private @Nullable ByteBuf partialFrame;
 
-    FrameDecoder(ByteBufAllocator allocator, MemoryBudget memory) {
+    RequestFrameDecoder(ByteBufAllocator allocator, MemoryBudget memory) {
         this.allocator = allocator;
         this.memory = memory;
     }

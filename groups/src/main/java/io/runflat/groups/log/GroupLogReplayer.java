@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * <p>A trimmed log takes two passes. The first looks for a complete snapshot whose offset is in the log, and ignores all
  * other entries. The second applies the changes from that offset on, and ignores the contents of snapshots.
  */
-public final class LogReplayer {
-    private static final Logger LOG = LoggerFactory.getLogger(LogReplayer.class);
+public final class GroupLogReplayer {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupLogReplayer.class);
     private static final int MAX_BYTES_PER_READ = 256 * 1024;
     private static final int MAX_READS_PER_STEP = 4;
 
@@ -49,7 +49,7 @@ public final class LogReplayer {
     private boolean snapshotLost;
     private long reportedFailureOffset = -1;
 
-    public LogReplayer(Partition partition) {
+    public GroupLogReplayer(Partition partition) {
         this.partition = partition;
     }
 

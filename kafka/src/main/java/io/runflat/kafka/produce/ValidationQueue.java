@@ -10,13 +10,13 @@ import java.util.concurrent.Executor;
  * Appends one connection's batches to one shard in arrival order. It holds requests only while the first one is being
  * validated on a decompression thread. Owned by the shard's event loop.
  */
-final class AppendQueue {
+final class ValidationQueue {
     private final Shard shard;
     private final Executor decompressionExecutor;
     private final ArrayDeque<ShardAppend> appends = new ArrayDeque<>(2);
     private final RetryFence<PartitionId> fence = new RetryFence<>();
 
-    AppendQueue(Shard shard, Executor decompressionExecutor) {
+    ValidationQueue(Shard shard, Executor decompressionExecutor) {
         this.shard = shard;
         this.decompressionExecutor = decompressionExecutor;
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each entry is synced before the next is written, so a crash can tear only the last frame. A valid frame after an
  * invalid one therefore proves that synced data is corrupt.
  */
-final class SegmentScanner {
+final class RaftSegmentScanner {
     private static final ByteBuffer HEADER = ByteBuffer.wrap("RaftLog1".getBytes(StandardCharsets.US_ASCII));
 
     /** The protobuf tag of the term, which is the first field of every entry. */
@@ -35,7 +35,7 @@ final class SegmentScanner {
 
     private record Frame(Position position, int endOffset) {}
 
-    private SegmentScanner() {}
+    private RaftSegmentScanner() {}
 
     /** @throws MalformedDataException if the damage is not confined to the tail */
     static Result scanSegment(Path file, long startIndex) throws IOException {
