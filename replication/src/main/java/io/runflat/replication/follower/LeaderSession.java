@@ -167,7 +167,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         consumedBytes += message.readableBytes();
         long startNanos = shard.getLoop().getClock().getMonotonicNanos();
         LeaderMessages.readMessage(message, this);
-        if (target.kind() != SessionKind.LIVE) {
+        if (target.kind() != SessionKind.LIVE && !catchUpStores.isEmpty()) {
             pacer.recordWork(startNanos);
         }
         scheduleSend(target.kind() == SessionKind.LIVE

@@ -27,11 +27,11 @@ class CatchUpPacerTest {
         pacer.recordWork(startMs * NANOS_PER_MS);
     }
 
-    @Test
-    void grantsAnEighthOfTheTimeWhenCheckedOncePerTick() {
-        nowMs = 60_000;
+    /** Processes messages of 1 ms whenever there is budget, checked once per tick, and returns their total time. */
+    private int catchUpFor(long durationMs) {
         int busyMs = 0;
-        while (nowMs < 70_000) {
+        long endMs = nowMs + durationMs;
+        while (nowMs < endMs) {
             if (pacer.hasBudget()) {
                 processMessage(1);
                 busyMs++;
@@ -39,7 +39,17 @@ class CatchUpPacerTest {
                 nowMs += 20 - nowMs % 20;
             }
         }
-        assertThat(busyMs).isBetween(1_240, 1_260);
+        return busyMs;
+    }
+
+    @Test
+    void risesToAnEighthOfTheTimeAfterEachIdlePeriod() {
+        for (int round = 0; round < 2; round++) {
+            assertThat(catchUpFor(500)).isBetween(15, 20);
+            catchUpFor(1_500);
+            assertThat(catchUpFor(10_000)).isBetween(1_240, 1_260);
+            nowMs += 60_000;
+        }
     }
 
     @Test

@@ -35,7 +35,6 @@ final class ProcessFiles {
         loop.execute(() -> {
             try {
                 if (Files.exists(MEMORY_MAP)) {
-                    ThreadPriorities.lowerBackgroundPriorities();
                     List<Path> mappedFiles = listMappedFiles();
                     ResidentFiles residentFiles = new ResidentFiles();
                     residentFiles.lockFiles(Stream.concat(mappedFiles.stream(), listJars().stream())
