@@ -27,6 +27,7 @@ final class NonBlockingAppender extends AsyncAppenderBase<ILoggingEvent> {
 
     NonBlockingAppender(Context context, PrintStream output, int queueCapacity) {
         setContext(context);
+        setName("log");
         setQueueSize(queueCapacity);
         setNeverBlock(true);
         UnsynchronizedAppenderBase<ILoggingEvent> printer = new UnsynchronizedAppenderBase<>() {

@@ -19,7 +19,7 @@ public final class TopicValidation {
     static final int MAX_PARTITIONS = 200_000;
     static final int MAX_TOPICS = 100_000;
     public static final int MAX_TOPICS_PER_REQUEST = 10_000;
-    static final int MAX_REPLICATION_FACTOR = 16;
+    public static final int MAX_REPLICATION_FACTOR = 16;
 
     private TopicValidation() {}
 

@@ -9,6 +9,7 @@ import static java.lang.Integer.MAX_VALUE;
 
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.validation.TopicValidation;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
@@ -174,7 +175,7 @@ final class Settings {
     static final Setting<Integer> DEFAULT_REPLICATION_FACTOR = define(
             "default.replication.factor",
             BROKER,
-            createIntRange(1, Short.MAX_VALUE),
+            createIntRange(1, TopicValidation.MAX_REPLICATION_FACTOR),
             TopicDefaults.STANDARD.replicationFactor(),
             "The default replica count of a new topic. Creation is refused if there are fewer brokers.");
 
@@ -187,7 +188,7 @@ final class Settings {
     static final Setting<Integer> OFFSETS_TOPIC_REPLICATION_FACTOR = define(
             "offsets.topic.replication.factor",
             BROKER,
-            createIntRange(1, Short.MAX_VALUE),
+            createIntRange(1, TopicValidation.MAX_REPLICATION_FACTOR),
             GROUPS.offsetsTopicReplicationFactor(),
             "The replica count of that topic. Groups are unavailable until there are this many brokers.");
     static final Setting<Integer> OFFSETS_RETENTION_MINUTES = define(
