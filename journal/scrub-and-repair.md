@@ -5,7 +5,7 @@ A [fault run](fault-testing.md) lost 238 records: corruption on a follower was n
 
 ## Scrub
 
-**Rate.** Rowhaven stores 75 MB/s per broker, so only a scrub of 75 MB/s sees every byte before it expires. On a 250 MiB/s
+**Rate.** The target workload stores 75 MB/s per broker, so only a scrub of 75 MB/s sees every byte before it expires. On a 250 MiB/s
 volume that already takes 150 MB/s of writes, that would leave nothing for a replay. The default is 32 MiB/s per directory,
 and the docs state what it covers. Stopping altogether while the disk is busy was rejected, since a broker with a permanent
 replay would never be scrubbed; it slows to an eighth. `ioprio_set` was not used: the `none` scheduler of cloud volumes

@@ -1,0 +1,31 @@
+# Reviews of changed checks
+
+A check that changes together with the product can lose its strictness unnoticed, since everything still passes. Each change
+below was therefore compared with its previous version by a model that had not written it.
+
+## First review
+
+| Change | Verdict |
+|---|---|
+| The simulator's append timeout counts running time | The earlier version was never committed, so there is no comparison. It fails in seed 11 when appends never time out |
+| Readers retry from the listener | Every read is checked as before, with the same deadline. That commit also shortened the healthy period under memory pressure, and the next one restored it |
+| Recovery waits for a graceful restart | Stricter: one more condition, within the same 60 s |
+| The final shutdown overrides a pending restart | As strict: every broker must still stop and release its resources |
+| `CrashModelTest`, 40 to 100 seeds | Stricter: a superset of the seeds. An earlier cut from 700 to 400 steps added as many interleaved operations |
+| The Snappy error in `ProduceTest` | The new error is right, but that assertion was the test of the size limit before allocation. A new test covers it, and fails without the limit |
+| `IsrProposalTest` ignored proposals without admissions | Weakened. It now expects the one removal, and then no proposal. The product passes |
+
+## Second review, from commit 733412d
+
+| Change | Verdict |
+|---|---|
+| The simulator's producer no longer gets `UNKNOWN_PRODUCER_ID` | **Weakened.** That error had been the only sign of lost producer state. With that state dropped from checkpoints and snapshots, 0 of 200 seeds failed. `ProducerStateChecker` now asks the leader's log, and 11 of the same 200 fail. The mutation `producer-snapshot` keeps the case |
+| It ignored the new `DUPLICATE_SEQUENCE_NUMBER` | **Weakened.** Such a batch used to get a sequence error, which was checked. That check applies again, and the batch must be committed |
+| The bench accepts an acknowledgment without an offset | **Partly weakened.** One unobserved offset, as retention causes, disabled the search for all such records of the partition. Now only an unobserved offset between the record's neighbours does |
+| `IdempotenceTest`: an unknown producer continues | As strict: it also checks the offsets, a retry after an election, and the log |
+| `ProduceTest` injects another sequence error; `ModelledLog` expects `OLD_DUPLICATE` | As strict: neither error is retriable, and each assertion still names one exact result |
+| `LeaderFuzzTest` waits 10 ms after a reset | As strict: the assertions are the same, and the reset was always meant to precede the election |
+| Probe topics have two replicas | As strict: they time the controller, and the loss of an only replica is outside the guarantees |
+| `QuorumReplicationTest`, full disk | Stricter: the old assertions moved to a failed disk, and a full one must now resign, rejoin and converge |
+| The simulator's bit rot | The checks are stricter and the fault occurs in more runs. In runs that allow any file, half of the faults are now limited to segments and indexes, so the WAL and checkpoints are hit less often |
+| `DataDirectoryFuzzTest`, `StockClientsIT`, `SegmentDamageTest`, `SharedFileTest` | As strict: the assertions moved, or read the same range through another interface |
