@@ -26,16 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-    /** A connection with nothing in flight may receive a request of this size even if memory is exhausted. */
-    private static final int SMALL_REQUEST_BYTES = 64 * 1024;
-
     private static final long MEMORY_RETRY_MS = 5;
-    private static final long TIMEOUT_CHECK_INTERVAL_MS = 10_000;
-
-    /** While memory is exhausted, how long a connection may hold an incomplete request or an unread response. */
-    private static final long STALL_TIMEOUT_MS = 20_000;
-
-    private static final long NO_TIME = Long.MAX_VALUE;
 
     private final Channel channel;
     private final String listenerName;
@@ -47,6 +38,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final RequestFrameDecoder.SizeRange requestSizes;
     private final RequestFrameDecoder frames;
     private final ResponseQueue responses;
+    private final ReadAdmission readAdmission;
+    private final ConnectionTimeouts timeouts;
     /** A Fetch behind another Fetch, or a request that waits for heap. */
     private @Nullable ByteBuf blockedFrame;
 
@@ -54,9 +47,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private long blockedHeapBytes;
 
     private @Nullable ScheduledTask timeoutCheck;
-    private long lastActivityMs;
-    private long partialFrameStartMs = NO_TIME;
-    private boolean overcommitOwner;
+
     private boolean memoryRetryScheduled;
     private boolean unmuteScheduled;
     private boolean closed;
@@ -80,6 +71,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
                 RequestFrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
         this.frames = new RequestFrameDecoder(channel.alloc(), limits.requestMemory());
         this.responses = new ResponseQueue(this, limits.responseMemory());
+        this.readAdmission = new ReadAdmission(limits.requestMemory());
+        this.timeouts = new ConnectionTimeouts(limits, shard.getLoop().getClock());
     }
 
     public Channel getChannel() {
@@ -103,8 +96,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         // Large reads let a whole Produce request arrive in one buffer, which is then used without a copy.
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 * 1024, 1 << 20));
         recordActivity();
-        timeoutCheck = shard.getLoop()
-                .schedulePeriodic(Math.min(TIMEOUT_CHECK_INTERVAL_MS, limits.idleTimeoutMs()), this::checkTimeouts);
+        timeoutCheck = shard.getLoop().schedulePeriodic(timeouts.getCheckIntervalMs(), this::checkTimeouts);
         if (!session.isAuthenticated()) {
             shard.getLoop().scheduleMs(session.getLimits().authenticationTimeoutMs(), this::checkAuthentication);
         }
@@ -182,7 +174,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     void recordActivity() {
-        lastActivityMs = getNowMs();
+        timeouts.recordActivity();
     }
 
     /** Thread-safe. */
@@ -204,8 +196,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             dispatchFrame(frame);
         }
         if (!closed) {
-            if (frames.getPartialFrameSize() > 0 && partialFrameStartMs == NO_TIME) {
-                partialFrameStartMs = getNowMs();
+            if (frames.getPartialFrameSize() > 0) {
+                timeouts.recordPartialFrame();
             }
             channel.config().setAutoRead(canDispatch() && blockedFrame == null && hasReadMemory());
         }
@@ -265,8 +257,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             closeChannel(String.valueOf(e.getMessage()));
         }
         if (frame != null) {
-            partialFrameStartMs = NO_TIME;
-            releaseOvercommit();
+            timeouts.recordCompleteFrame();
+            readAdmission.releaseOvercommit();
         }
         return frame;
     }
@@ -323,21 +315,12 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean hasReadMemory() {
-        MemoryBudget memory = limits.requestMemory();
-        if (!memory.isExhausted() || overcommitOwner) {
-            return true;
-        }
-        if (responses.isEmpty()) {
-            if (frames.getPartialFrameSize() <= SMALL_REQUEST_BYTES) {
-                return true;
-            }
-            overcommitOwner = memory.tryAcquireOvercommit(this);
-        }
-        if (!overcommitOwner && !memoryRetryScheduled) {
+        boolean admitted = readAdmission.tryAdmitRead(!responses.isEmpty(), frames.getPartialFrameSize());
+        if (!admitted && !memoryRetryScheduled) {
             CodeProbes.recordHit("kafka.request_memory_exhausted");
             scheduleMemoryRetry();
         }
-        return overcommitOwner;
+        return admitted;
     }
 
     private void scheduleMemoryRetry() {
@@ -350,24 +333,14 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void releaseOvercommit() {
-        if (overcommitOwner) {
-            overcommitOwner = false;
-            limits.requestMemory().releaseOvercommit();
-        }
-    }
-
     private void checkTimeouts() {
-        long nowMs = getNowMs();
-        long idleMs = nowMs - lastActivityMs;
         if (!channel.isOpen()) {
             releaseResources();
-        } else if (idleMs >= limits.idleTimeoutMs() && responses.isEmpty() && !unmuteScheduled) {
-            closeChannel("idle for connections.max.idle.ms=" + limits.idleTimeoutMs());
-        } else if (limits.requestMemory().isExhausted() && partialFrameStartMs <= nowMs - STALL_TIMEOUT_MS) {
-            closeChannel("request memory is exhausted and a request is incomplete after " + STALL_TIMEOUT_MS + " ms");
-        } else if (limits.responseMemory().isExhausted() && responses.hasUnsentBytes() && idleMs >= STALL_TIMEOUT_MS) {
-            closeChannel("response memory is exhausted and a response is unread after " + STALL_TIMEOUT_MS + " ms");
+            return;
+        }
+        String reason = timeouts.findCloseReason(!responses.isEmpty() || unmuteScheduled, responses.hasUnsentBytes());
+        if (reason != null) {
+            closeChannel(reason);
         }
     }
 
@@ -381,11 +354,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             blockedFrame = null;
         }
         frames.releaseBuffers();
-        releaseOvercommit();
+        readAdmission.releaseOvercommit();
         responses.scheduleWrite();
-    }
-
-    private long getNowMs() {
-        return shard.getLoop().getClock().getMonotonicMs();
     }
 }

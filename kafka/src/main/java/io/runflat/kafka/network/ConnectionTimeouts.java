@@ -1,0 +1,59 @@
+package io.runflat.kafka.network;
+
+import io.runflat.common.Clock;
+import org.jspecify.annotations.Nullable;
+
+/** Detects that one connection is idle, or holds exhausted memory without progress. Owned by the connection's loop. */
+final class ConnectionTimeouts {
+    private static final long MAX_CHECK_INTERVAL_MS = 10_000;
+
+    /** While memory is exhausted, how long a connection may hold an incomplete request or an unread response. */
+    private static final long STALL_TIMEOUT_MS = 20_000;
+
+    private static final long NO_TIME = Long.MAX_VALUE;
+
+    private final ConnectionLimits limits;
+    private final Clock clock;
+    private long lastActivityMs;
+    private long partialFrameStartMs = NO_TIME;
+
+    ConnectionTimeouts(ConnectionLimits limits, Clock clock) {
+        this.limits = limits;
+        this.clock = clock;
+    }
+
+    long getCheckIntervalMs() {
+        return Math.min(MAX_CHECK_INTERVAL_MS, limits.idleTimeoutMs());
+    }
+
+    void recordActivity() {
+        lastActivityMs = clock.getMonotonicMs();
+    }
+
+    void recordPartialFrame() {
+        if (partialFrameStartMs == NO_TIME) {
+            partialFrameStartMs = clock.getMonotonicMs();
+        }
+    }
+
+    void recordCompleteFrame() {
+        partialFrameStartMs = NO_TIME;
+    }
+
+    /** Returns null if no timeout has expired. {@code waitsForBroker} means a request in flight or a quota's mute. */
+    @Nullable
+    String findCloseReason(boolean waitsForBroker, boolean hasUnsentBytes) {
+        long nowMs = clock.getMonotonicMs();
+        long idleMs = nowMs - lastActivityMs;
+        if (idleMs >= limits.idleTimeoutMs() && !waitsForBroker) {
+            return "idle for connections.max.idle.ms=" + limits.idleTimeoutMs();
+        }
+        if (limits.requestMemory().isExhausted() && partialFrameStartMs <= nowMs - STALL_TIMEOUT_MS) {
+            return "request memory is exhausted and a request is incomplete after " + STALL_TIMEOUT_MS + " ms";
+        }
+        if (limits.responseMemory().isExhausted() && hasUnsentBytes && idleMs >= STALL_TIMEOUT_MS) {
+            return "response memory is exhausted and a response is unread after " + STALL_TIMEOUT_MS + " ms";
+        }
+        return null;
+    }
+}
