@@ -76,7 +76,7 @@ public final class LogTail {
 
     /**
      * Chunks grow with the unflushed data, so their unused space stays a fraction of it at any append rate. They start at a
-     * fraction of the last flush, because thousands of logs that start from one batch per chunk lengthen GC pauses.
+     * fraction of the last flush, because thousands of logs that start from one batch per chunk fill the heap.
      */
     private int chooseChunkBytes(int batchBytes) {
         StorageConfig.Memory config = memory.getBudget().getConfig();
