@@ -9,6 +9,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.storage.LogConfig;
 import io.runflat.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -133,6 +134,18 @@ class LogReconciliationTest {
                 .isEqualTo(LongStream.range(990, 1_000).boxed().toList());
         assertThat(cluster.waitForResult(third.append(1, 42, 0, 0)).baseOffset).isZero();
         assertThat(cluster.waitForResult(third.append(2, 42, 0, 1)).baseOffset).isEqualTo(1_000);
+    }
+
+    @Test
+    void logStartFromRetentionOfIdleLeaderSurvivesAnElection() {
+        cluster.commitValues(1, 2, 3);
+        cluster.scheduler.runForMs(1_000);
+        first.execute(() -> first.getLog().setConfig(new LogConfig(1, LogConfig.UNLIMITED, 1 << 20, 1)));
+        cluster.waitUntil(() -> first.getLog().getStartOffset() == 3);
+        cluster.scheduler.runForMs(20);
+
+        cluster.electLeader(2, List.of(1, 2, 3));
+        assertThat(second.getPartition().getLogStartOffset()).isEqualTo(3);
     }
 
     @Test

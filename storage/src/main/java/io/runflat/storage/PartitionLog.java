@@ -19,7 +19,8 @@ public interface PartitionLog {
         /** The durable position advanced. */
         void onDurableAdvanced();
 
-        /** A read that returned {@link ReadStatus#PENDING} may now have another result. */
+        /** A read that returned {@link ReadStatus#PENDING} may now have another result, or retention has
+         * raised the start offset. */
         void onReadReady();
 
         /** A read or the scrub found new corruption in these committed offsets; see {@link #getDamage}. */

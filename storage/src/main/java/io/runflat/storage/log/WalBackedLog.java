@@ -298,7 +298,11 @@ final class WalBackedLog implements PartitionLog {
     }
 
     void applyRetention(long wallClockMs) {
+        long previousStartOffset = getStartOffset();
         raiseStartOffset(state.segments.findExpiredEnd(config, getSizeBytes(), wallClockMs));
+        if (getStartOffset() > previousStartOffset) {
+            notifyListener(Listener::onReadReady);
+        }
     }
 
     /** A running flush may extend the last segment, so its completion calls this again. */
