@@ -5,25 +5,68 @@
 At 75,000 keyed messages/s the first version used 43 µs of broker CPU per message, summed over three brokers, and at 25,000/s
 about 110 µs. So a broker used 0.9 to 1.1 cores at either rate: most of the cost did not depend on the messages.
 
-All runs below are on the 3-broker rig with 2 cores per broker, 22 s of warm-up and 15 s measured, **one run each**. A p99
+Unless stated, runs are on the 3-broker rig with 2 cores per broker, 22 s of warm-up and 15 s measured, **one run each**. A p99
 difference below 2x is noise.
 
 ## Roofline
 
-One message of 1 KB, with three copies and three consumer groups, summed over the cluster:
+Counted for one broker with `perf stat` over 4 s, on a machine that also ran builds. A broker leads a third of the messages and
+stores all of them.
 
-| Work | Count | Unit cost | Total |
+| Per broker and second | Keyed, 25,000/s | Keyed, 75,000/s | Bulk, 200,000/s |
 |---|---|---|---|
-| Socket copies in the kernel: 1 produce, 2 replication sends, 2 receives, 3 fetches | 8 | about 0.1 µs | 0.8 µs |
-| Copies in the JVM: 3 into the tail, 2 into messages, 3 into WAL frames, 3 into segment writes, 6 for fetches | 17 | 0.05 µs in cache, 0.2 µs from memory | 2 µs |
-| Checksums: 3 of the batch, 4 of transport frames, 3 of WAL frames | 10 | 0.03 µs | 0.3 µs |
-| Disk | 7.2 KB | about 1 GB/s sustained, shared by all brokers | 140,000 messages/s |
+| System calls | 27,100 | 18,300 | 18,300 |
+| Socket sends | 7,100 | 4,700 | 4,200 |
+| Context switches | 7,600 | 4,900 | 4,900 |
+| Disk writes | 850 | 750 | 470 |
+| **Per message, over three brokers** | | | |
+| System calls | 3.3 | 0.73 | 0.27 |
+| Socket sends | 0.86 | 0.19 | 0.063 |
+| Context switches | 0.91 | 0.20 | 0.073 |
+| Disk writes | 0.10 | 0.030 | 0.007 |
+| Disk bytes, without the WAL's first fill | about 6,800 | about 6,400 | about 3,500 |
 
-The unit costs of copies and checksums are estimates from the profile's shares. The per-byte floor is thus about 3 µs, and
-the disk limits the rate long before the CPU does. The rest is paid per event: a system call, a timer or a thread wake-up,
-which costs several microseconds in a virtual machine. In a profile of one broker at 75,000/s, the shard loops had 77% of the
-samples, the WAL thread 8% and the background thread 8%; scheduler and lock code of the kernel had 12% by itself, all copies
-10%, and checksums 1.3%.
+A message's bytes are copied 8 times in the kernel (1 produce, 2 replication sends and receives, 3 fetches) and checksummed 10
+times (3 batches, 4 transport frames, 3 WAL frames). The JVM copies a keyed message 17 times: 3 into the tail, 2 into replication
+messages, 3 into WAL frames, 3 into segment writes and 6 for fetches. A bulk message needs only the first 8.
+
+| Share of the profile's samples, % | Keyed, 25,000/s | Keyed, 75,000/s | Bulk, 200,000/s |
+|---|---|---|---|
+| Kernel scheduler and its locks | 24 | 12 | 18 |
+| Socket sends, with the receiver's side of loopback TCP | 16 | 13 | 23 |
+| Copies in the JVM | 3 | 8 | 10 |
+| Checksums | 0.5 | 1.4 | 2.9 |
+| Optimizing compiler, after 30 s of load | 10 | 5 | 5 |
+
+The first two rows overlap, because a send wakes its receiver. Copies and checksums in the JVM and the kernel come to about 3 µs
+per bulk message, of 11 µs measured. Keyed traffic pays for events and batches instead. No method of ours has more than about 3%
+of the samples, and the largest ones only load a partition's state, which suggests cache misses. The machine has no hardware
+counters to confirm that.
+
+There are *fewer* events at the higher rate, because everything coalesces once the loops are busy. The brokers used 2.8 of their 6
+cores at 25,000/s, 3.4 at 75,000/s and 4.3 at 125,000/s. CPU per message below saturation therefore says little about capacity.
+At 25,000/s one broker sent 2,800 replication messages, 2,450 reports, 2,500 fetch responses and 770 acknowledgments per second:
+each Produce request travels almost alone.
+
+## The disk is the limit
+
+Bulk traffic at 200,000/s kept a p99 near 17 ms for one whole run and collapsed after 9 and 12 s in two others. The first
+guess was the journal commits of shared WAL files. But three plain writers of synced 2 MiB blocks show the same step:
+
+| Writers | First 13 GB, MB/s | Afterwards, MB/s |
+|---|---|---|
+| On three loop disks | 1,204 to 2,108 | 422 to 533, with one peak of 1,027 |
+| `dd` on the machine's file system | 1,423 to 1,669 | 338 to 467 |
+
+The rig's three brokers share this disk. One copy on each is 3.2 KB per message, so no layout sustains more than about 130,000
+messages/s there. Keyed traffic at 150,000/s had a p99 of 15 to 23 ms per second with 2 cores per broker and 11 to 14 ms with 4,
+until the step came 5 and 10 s into the measured period.
+
+## Fetches without a copy
+
+A fetch copied each range from the tail into its response, which was 3.1% of the bulk profile. A range of at least 16 KiB that
+fills half of its buffer is now retained instead. Readers also walked the batch headers of each range for its end offset, about 2%
+of the keyed profile; the log now passes it. Both gains are below the variation between runs, so only the profile shows them.
 
 ## Pacing: at once against adaptive
 
@@ -41,6 +84,22 @@ The first row's host was also short of CPU. On loopback, the producers' `linger.
 set the batch size, so the variants do not differ measurably. At 5,000/s with `linger.ms=0`, 2.5 ms commits raised p50 from 2.1
 to 3.8 ms. The adaptive intervals stay, because they cost little here and bound IOPS and packets on capped volumes and slow
 networks. The patch is in `experiments/pacing`.
+
+On a volume capped at 125 MiB/s and 3,000 IOPS, with storage alone; three runs each:
+
+| Load | Commits | p50 ms | p99 ms |
+|---|---|---|---|
+| 25,000 keyed batches/s | Adaptive | 4.2, 2.3, 2.7 | 37, 38, 38 |
+| 25,000 keyed batches/s | At once | 5.7, 4.0, 2.2 | 63, 63, 59 |
+| 940 bulk batches/s | Adaptive, at least 4 ms apart | 9.9, 4.2, 4.8 | 81, 13, 15 |
+| 940 bulk batches/s | At once | 0.8, 1.2, 1.5 | 7, 12, 15 |
+
+Pacing wins on keyed traffic. It loses 3 ms on this bulk load, whose 940 commits per second fit under the cap; smaller batches or
+a file system that journals more would not.
+
+Commits 2 ms apart, with sends at 80% of the acknowledgment delay, used 118 µs at 25,000/s against 127 and 133 µs (loaded
+machine). That might bring this rate below half of Kafka's CPU, but it adds no capacity and would halve the rate of a producer that
+waits for each acknowledgment, so it is not the default.
 
 ## Fewer shards
 

@@ -19,8 +19,28 @@ of 47 to 61, and the generator waited for a CPU, so **the latencies describe the
 | ZGC, minor cycle every 3 s | 40,000 | 0.16, 0.16, 0.19 | 23, 30, 23 | 72, 63, 70 | 1,769, 569, 191 |
 
 ZGC's pauses are a hundred times shorter, but the expected gain in p99 did not appear, and it used more CPU in the three
-runs at 40,000/s. G1 is the default for now. It paused about once a second, which is enough to set the p99 on an idle
-machine, so repeat this there: `RUNFLAT_OPTS=-XX:+UseZGC` replaces the launcher's collector options.
+runs at 40,000/s.
+
+The comparison was repeated on idle machines at 75,000/s, with 22 s of warm-up and 14 s measured. Each figure is one run.
+A collector in `RUNFLAT_OPTS` replaces the launcher's collector options.
+
+| Collector | p99 ms | Lowest p99 of one second, ms | CPU µs per message |
+|---|---|---|---|
+| G1 | 28.9, 30.0, 13.6, 14.5 | 14.0, 12.2, 10.9, 11.7 | 50.8, 48.2, 45.7, 46.2 |
+| G1, huge pages for the heap and `malloc` | 35.3, 22.7, 15.0, 14.7 | 11.1, 10.5, 10.6, 11.0 | 46.0, 43.2, 45.7, 45.7 |
+| ZGC, 512 MB initial heap (the last two with huge pages for `malloc`) | 30.3, 28.4, 13.4 | 10.3, 10.2, 10.1 | 47.2, 48.0, 47.0 |
+| Generational Shenandoah | 29.2 | 12.7 | 54.6 |
+| Serial, 128 MB young generation | 15.8 | 10.1 | 46.4 |
+| Parallel, the same, with compact object headers | 19.7 | 10.5 | 46.1 |
+
+The guess that G1's pauses set the p99 was wrong. The runs fall into two groups, near 14 ms and near 30 ms, with or without
+pauses. In the slow ones the p99 rises every 4 to 5 s, which is the interval of checkpoints, so the shared disk is the likely
+cause. Without that disturbance ZGC gains at most 1 ms. G1 stays: Serial and Parallel stop the broker for a full collection,
+whose length grows with producer and group state, and Shenandoah used the most CPU.
+
+Huge pages seemed to save 10% in the first two pairs. In both, the G1 run was the first on a new machine, and the next two pairs
+showed 0 and 1%. They also did not reduce the cost of first touching the tail cache (three pairs of `StorageBenchmark` runs, 5.9
+to 7.3 s of system time without and 5.2 to 7.9 s with). They stay off.
 
 ## Memory
 

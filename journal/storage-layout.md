@@ -83,6 +83,41 @@ the three brokers share.
 
 WAL files that are mostly large batches are now kept, and segments refer to them. At 100,000 bulk messages/s, one 30 s run each
 gave 2.33 bytes per stored byte before and 1.22 after. Keyed traffic is unchanged at about 2.4, because a reference costs one
-disk operation per batch on replay. The other candidate, writing large runs straight to their segments, was not built. Tail
-latency, cold replay and recovery time of the two layouts have not been compared. The tag `first-version` has the write-twice
-layout.
+disk operation per batch on replay. The other candidate, writing large runs straight to their segments, was not built. The tag
+`first-version` has the write-twice layout.
+
+## The layouts compared
+
+`StorageBenchmark` on 4-core virtual machines: 300 skewed logs, 20 s of appends to a new directory, a halt, then recovery and
+cold replay. Keyed batches have 1,070 bytes and bulk batches 80,000. Each cell has three runs or their range. "Once" for keyed
+traffic is the other extreme: the WAL is the store for every batch (`experiments/storage-layouts`).
+
+| Disk | Load | Layout | Written per stored byte | p50 ms | p99 ms | Recovery s | Replay of one log, MB/s | Of all logs, MB/s |
+|---|---|---|---|---|---|---|---|---|
+| Fast | Keyed, 80 MB/s | **Twice** | 2.63 | 1.4 to 1.5 | 30, 26, 25 | 1.3 to 1.5 | 350 to 413 | 648 to 771 |
+| Fast | Keyed, 80 MB/s | Once | 1.24 | 3.6 to 4.3 | 48, 30, 28 | 1.3 to 1.6 | 11 to 13 | 23 to 30 |
+| Fast | Bulk, 150 MB/s | Twice | 2.35 | 1.3 | 37, 31, 8 | 1.2 to 1.4 | 462 to 556 | 683 to 747 |
+| Fast | Bulk, 150 MB/s | **Once** | 1.10 | 3.4 to 3.7 | 63, 41, 21 | 1.3 | 217 to 303 | 448 to 525 |
+| 125 MiB/s, 3,000 IOPS | Keyed, 75 MB/s | **Twice** | 3.0 | 2,647 to 2,710 | 13,559, 11,873, 12,915 | 7.3 to 7.4 | 136 to 148 | 131 |
+| 125 MiB/s, 3,000 IOPS | Keyed, 75 MB/s | Once | 1.25 | 5.1 to 6.6 | 53, 312, 67 | 2.6 to 2.8 | 2.4 to 2.7 | 6.6 to 7.6 |
+| 125 MiB/s, 3,000 IOPS | Bulk, 75 MB/s | Twice | 2.9 to 3.1 | 2,136 to 2,347 | 14,057, 11,501, 13,574 | 7.1 to 11.0 | 124 to 139 | 94 to 95 |
+| 125 MiB/s, 3,000 IOPS | Bulk, 75 MB/s | **Once** | 1.18 | 4.2 to 9.9 | 81, 13, 15 | 2.4 to 3.8 | 116 to 159 | 101 to 105 |
+
+The product's layout is in bold. The write-twice rows include zero-filling the 1 GiB WAL, which happens once per directory.
+Without it they wrote about 2.0 bytes per stored byte. That also explains most of the 2.4 to 2.5 that short runs of the rig report.
+
+- **Bulk is written once.** That halves the disk traffic and holds the peak on the capped volume. It costs 2 ms of commit latency,
+  and on a fast disk half of the replay rate of one log, because references are read one at a time.
+- **Keyed stays written twice.** Writing it once holds the peak on the capped volume, and on the rig it carried 150,000 messages/s
+  at 1.22 bytes per byte with a p99 of 41 ms (one 14 s run). But a replay then costs a disk operation per batch. At 7 MB/s, a
+  consumer or a follower that has left the tail cache never catches up with 75 MB/s.
+- **Sorting only when the disk is idle** has that replay rate for the whole of a peak, which is when followers fall behind. It was
+  not built.
+- **Logging on two of three replicas** would write 1.67 bytes per byte, or 134 MB/s at the peak, which still exceeds the cap. It
+  would also make one stalled disk delay commits. It was not built.
+
+So keyed traffic at the peak needs a volume of about 250 MiB/s.
+
+The first bulk runs on the fast disk had a p99 of 1 to 2 s in both layouts, although plain synced writes at the same rate took at
+most 5 ms. The benchmark gave storage Netty's adaptive allocator, and the product uses the pooled one. With that the delay was
+gone. The capped rows are from before this correction.

@@ -2,6 +2,7 @@ package io.runflat.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -63,7 +64,7 @@ final class StorageBenchmark {
                 List.of(shardLoop),
                 ioLoops,
                 random.split(),
-                ByteBufAllocator.DEFAULT));
+                PooledByteBufAllocator.DEFAULT));
         printFigure("open_ms", (System.nanoTime() - startNanos) / 1e6);
         joinFuture(directory.start(SimulatedStorage.FORMATION_ID));
         logs = callOnShard(
