@@ -8,6 +8,7 @@ import io.runflat.bench.cluster.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -57,6 +58,11 @@ class NodeLifecycleIT {
                         .contains(0);
                 clients.produceValues("events", VALUES, Map.of());
                 cluster.startNode(node.id());
+            }
+            for (Node node : cluster.getNodes()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(node.getDataDirectory())))
+                        .as("permissions of other users for %s", node.getDataDirectory())
+                        .endsWith("---");
             }
             int expectedCount = VALUES.size() * cluster.getNodes().size();
             assertThat(clients.consumeValues("events", "group", expectedCount)).hasSize(expectedCount);
