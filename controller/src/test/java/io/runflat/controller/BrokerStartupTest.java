@@ -11,6 +11,8 @@ import io.runflat.controller.protocol.RegisterBrokerRequest;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BrokerStartupTest {
     private final TestCluster cluster = new TestCluster(3);
@@ -55,6 +57,21 @@ class BrokerStartupTest {
         original.process.resume();
         cluster.waitUntil(() -> !original.fatalErrors.isEmpty(), 1_000);
         assertThat(original.fatalErrors).singleElement().asString().contains("has registered with node.id=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void refusesDirectoryOfAnotherBroker(int brokerId) {
+        original.process.crash();
+        cluster.getBroker(2).process.crash();
+        assertRefusesToStart(
+                cluster.startBroker(brokerId, original.directory.createCopy()), "holds the data of brokers [1]");
+    }
+
+    @Test
+    void refusesDirectoryThatAnotherBrokerHasReplaced() {
+        cluster.restartBroker(1, cluster.createDirectory());
+        assertRefusesToStart(cluster.startBroker(4, original.directory.createCopy()), "holds the data of brokers [1]");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.runflat.metadata;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import java.util.ArrayList;
@@ -10,10 +11,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of applying a sequence of records. Owned by one thread, which shares it as {@link ClusterImage}s. */
@@ -184,6 +187,17 @@ public final class MetadataState {
 
     public MetadataRecord.@Nullable Broker findRegistration(int brokerId) {
         return brokers.get(brokerId);
+    }
+
+    /** Returns a broker other than {@code brokerId} that has registered the directory, now or earlier. */
+    public Optional<BrokerInfo> findOtherOwner(DirectoryId directoryId, int brokerId) {
+        return getBrokers().stream()
+                .filter(broker -> broker.id() != brokerId)
+                .filter(broker -> Stream.concat(
+                                broker.directories().stream(),
+                                getRegistration(broker.id()).retiredDirectories().stream())
+                        .anyMatch(directory -> directory.id().equals(directoryId)))
+                .findFirst();
     }
 
     public MetadataRecord.Broker getRegistration(int brokerId) {

@@ -55,6 +55,12 @@ public final class BrokerRegistrations {
             CodeProbes.recordHit("controller.stale_registration");
             return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
         }
+        if (request.directories().stream()
+                .anyMatch(directory ->
+                        state.findOtherOwner(directory.id(), request.brokerId()).isPresent())) {
+            // The broker would delete every log that is not assigned to its own ID.
+            return request.createErrorResponse(ControllerError.DIRECTORY_OF_OTHER_BROKER);
+        }
         if (previous != null && !brokers.getSession(request.brokerId()).isExpired()) {
             brokers.probeBroker(request.brokerId());
             return request.createErrorResponse(ControllerError.DUPLICATE_BROKER_REGISTRATION);

@@ -6,6 +6,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.BrokerInfo;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -80,6 +81,16 @@ final class BrokerRegistrar {
         closed = true;
     }
 
+    private String describeForeignDirectories() {
+        List<Integer> ownerIds = directories.getStatuses().stream()
+                .flatMap(directory -> metadata.getState().findOtherOwner(directory.id(), identity.brokerId()).stream())
+                .map(BrokerInfo::id)
+                .distinct()
+                .toList();
+        return "This broker has node.id=" + identity.brokerId() + ", but log.dirs holds the data of brokers " + ownerIds
+                + ". Correct node.id or the mounts, or empty the directory if its data is obsolete";
+    }
+
     private void handleResponse(RegisterBrokerRequest.Response response) {
         if (closed) {
             return;
@@ -98,6 +109,7 @@ final class BrokerRegistrar {
                     onFatalError.accept("Another running broker has node.id=" + identity.brokerId());
                 }
             }
+            case DIRECTORY_OF_OTHER_BROKER -> onFatalError.accept(describeForeignDirectories());
             case INVALID_REQUEST ->
                 onFatalError.accept("The controller refused node.id=" + identity.brokerId() + " with directories "
                         + directories.getStatuses() + "; an entry of log.dirs must not be a copy of another");

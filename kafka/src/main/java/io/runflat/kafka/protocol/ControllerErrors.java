@@ -12,7 +12,7 @@ public final class ControllerErrors {
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case STALE_LEADER_EPOCH -> Errors.FENCED_LEADER_EPOCH;
             case STALE_PARTITION_EPOCH -> Errors.INVALID_UPDATE_VERSION;
-            case DIRECTORY_ROLLED_BACK -> Errors.UNKNOWN_SERVER_ERROR;
+            case DIRECTORY_ROLLED_BACK, DIRECTORY_OF_OTHER_BROKER -> Errors.UNKNOWN_SERVER_ERROR;
             default -> Errors.valueOf(error.name());
         };
     }

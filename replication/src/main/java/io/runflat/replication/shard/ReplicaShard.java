@@ -137,6 +137,7 @@ final class ReplicaShard implements Shard {
         Replica existing = replicas.get(partitionId);
         if (existing != null) {
             existing.applyTopic(topic);
+            logs.deleteObsoleteCopies(existing.getState());
             return;
         }
         ReplicaState state = logs.openLog(topic, partitionId);

@@ -1,5 +1,6 @@
 package io.runflat.replication.shard;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
@@ -64,6 +65,24 @@ final class ShardLogs {
             store.getLogs().stream()
                     .filter(log -> condition.test(log.getPartitionId()))
                     .forEach(store::deleteLog);
+        }
+    }
+
+    /** Deletes the copies in directories that were absent for a while, once the replica is in sync and undamaged. */
+    void deleteObsoleteCopies(ReplicaState replica) {
+        if (directories.size() == 1
+                || !replica.getInfo().isr().contains(shard.getBrokerId())
+                || replica.getLog().getDamage().findCorruptRange(0) != null
+                || replica.getLog().getDamage().findLostRange(0) != null) {
+            return;
+        }
+        for (DataDirectory directory : directories) {
+            LogStore store = directory.getLogStore(shardIndex);
+            PartitionLog log = store.findLog(replica.getId());
+            if (log != null && !store.equals(replica.getStore())) {
+                CodeProbes.recordHit("replication.obsolete_copy_deleted");
+                store.deleteLog(log);
+            }
         }
     }
 
