@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No test reads the log before the scrub has found its damage. */
 final class ScrubTest {
@@ -180,8 +182,9 @@ final class ScrubTest {
     }
 
     /** Index slots that a rebuild or a repair writes must agree with the batches that later repairs move. */
-    @Test
-    void randomDamageOfSegmentsAndIndexesIsRepaired() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void randomDamageOfSegmentsAndIndexesIsRepaired(boolean losesPowerAtOnce) throws IOException {
         RandomGenerator random = storage.scheduler.createRandom();
         storage.config = storage.config.withScrub(new StorageConfig.Scrub(1 << 20, 100));
         storage.startDirectory();
@@ -198,8 +201,13 @@ final class ScrubTest {
             }
             waitForPasses(storage.getStore(0).getScrubPassCount() + 2);
             repairAllRanges(() -> random.nextInt(1, 60));
-            storage.scheduler.runForMs(200); // Otherwise the restart may bring back a range that the scrub has cleared.
+            storage.scheduler.runForMs(losesPowerAtOnce ? 0 : 200);
             storage.restartAfterPowerLoss();
+            if (losesPowerAtOnce) {
+                // The restart may bring back a range that was cleared, but the data there must need no second repair.
+                waitForPasses(1);
+            }
+            assertThat(getDamage().findCorruptRange(0)).isNull();
             storage.assertLogEndsWith(storage.findLog(0), batches);
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
@@ -63,6 +64,36 @@ final class SegmentDamageTest {
         assertThat(storage.readOnce(log, 0, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
         assertThat(storage.findByTimestamp(log, 0, 0)).isEqualTo(new BatchLookup.Failed());
         repairAndCheck(log, Integer.MAX_VALUE);
+    }
+
+    @Test
+    void segmentDeletedWhileRunningCountsAsCorruption() throws IOException {
+        PartitionLog log = restartWithListener();
+        long countBefore = getEventCount("storage.segment_corruption");
+        storage.fileSystem.deleteIfExists(segment);
+
+        assertThat(storage.readOnce(log, 0, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+        assertThat(getEventCount("storage.segment_corruption")).isGreaterThan(countBefore);
+    }
+
+    @Test
+    void readThatRacesRetentionFindsNoDamage() {
+        PartitionLog log = restartWithListener();
+        long countBefore = getEventCount("storage.segment_missing");
+        storage.readLoop.setStalled(true);
+        assertThat(log.read(0, 1, 1_000, true, (_, _, _, _) -> {})).isEqualTo(ReadStatus.PENDING);
+        log.setConfig(new LogConfig(LogConfig.UNLIMITED, 0, 1 << 20, Long.MAX_VALUE));
+        storage.scheduler.runForMs(1_000);
+        storage.readLoop.setStalled(false);
+        storage.scheduler.runForMs(1_000);
+
+        assertThat(getEventCount("storage.segment_missing")).isGreaterThan(countBefore);
+        assertThat(reportedRanges).isEmpty();
+        assertThat(storage.directory.getDamagedPartitions()).isEmpty();
+    }
+
+    private static long getEventCount(String name) {
+        return CodeProbes.getCounts().getOrDefault(name, 0L);
     }
 
     @Test
@@ -151,6 +182,8 @@ final class SegmentDamageTest {
                 break;
             }
             OffsetRange range = log.getDamage().findCorruptRange(0);
+            assertThat(reportedRanges)
+                    .anyMatch(reported -> reported[0] <= range.startOffset() && range.startOffset() < reported[1]);
             long endOffset = Math.min(range.endOffset(), range.startOffset() + maxBatchCount);
             storage.repairRange(log, batches.subList((int) range.startOffset(), (int) endOffset));
         }
@@ -162,7 +195,7 @@ final class SegmentDamageTest {
     private PartitionLog restartWithListener() {
         PartitionLog log = storage.startDirectory().findLog(0);
         log.advanceCommittedOffset(log.getEndOffset());
-        log.setListener(new CorruptionRecorder(reportedRanges));
+        new CorruptionRecorder(reportedRanges).attachTo(log);
         return log;
     }
 }

@@ -174,11 +174,13 @@ final class SharedFileTest {
     /** Acts as the peer of log 0. */
     private void repairAndCheck() {
         PartitionLog log = storage.startDirectory().findLog(0);
-        log.setListener(new CorruptionRecorder(reportedRanges));
+        new CorruptionRecorder(reportedRanges).attachTo(log);
         for (int count = 0;
                 count < BATCH_COUNT && storage.readToEnd(log, 0).readableBytes() < BATCH_COUNT * BATCH_SIZE;
                 count++) {
             OffsetRange range = log.getDamage().findCorruptRange(0);
+            assertThat(reportedRanges)
+                    .anyMatch(reported -> reported[0] <= range.startOffset() && range.startOffset() < reported[1]);
             assertThat(storage.readOnce(log, range.startOffset(), 1, Unpooled.buffer()))
                     .isEqualTo(ReadStatus.FAILED);
             storage.repairRange(log, batches.subList((int) range.startOffset(), (int) range.endOffset()));

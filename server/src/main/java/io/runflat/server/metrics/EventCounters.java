@@ -35,9 +35,8 @@ record EventCounters(Role role) implements MetricSource {
             new NamedEvent("controller.stale_heartbeat", Metric.STALE_REQUESTS_TOTAL, "stale_heartbeat"),
             new NamedEvent("controller.stale_recovery_answer", Metric.STALE_REQUESTS_TOTAL, "stale_recovery_answer"),
             new NamedEvent("controller.stale_registration", Metric.STALE_REQUESTS_TOTAL, "stale_registration"),
+            // Includes a missing file that the log still needs. Index slots are not synced, so their loss is no damage.
             new NamedEvent("storage.segment_corruption", Metric.STORAGE_DAMAGE_TOTAL, "segment_corruption"),
-            new NamedEvent("storage.segment_missing", Metric.STORAGE_DAMAGE_TOTAL, "segment_missing"),
-            new NamedEvent("storage.index_entry_damaged", Metric.STORAGE_DAMAGE_TOTAL, "index_entry_damaged"),
             new NamedEvent("storage.synced_data_lost", Metric.STORAGE_DAMAGE_TOTAL, "synced_data_lost"),
             new NamedEvent("storage.segment_missing_at_start", Metric.STORAGE_DAMAGE_TOTAL, "segment_missing_at_start"),
             new NamedEvent("storage.scrub_pass", Metric.SCRUB_PASSES_TOTAL),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -232,9 +233,12 @@ class NettyTransportTest {
             ByteBuf handshake = new Handshake(ProtocolVersions.SUPPORTED, "cluster", "record").encode(allocator);
             socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));
             handshake.release();
+            ByteBuf expectedReply = Unpooled.buffer()
+                    .writeInt(Short.BYTES)
+                    .writeInt(Frames.computeChecksum(Unpooled.copyShort(1), 0, Short.BYTES))
+                    .writeShort(1);
             assertThat(socket.getInputStream().readNBytes(Frames.HEADER_SIZE + Short.BYTES))
-                    .startsWith(0, 0, 0, 2)
-                    .endsWith(0, 1);
+                    .isEqualTo(ByteBufUtil.getBytes(expectedReply));
             socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 0, 0, 0, 0, 42});
             assertThat(serverEvents.closeCause.get()).isEqualTo(CloseCause.FAILED);
             assertThat(serverEvents.messages).isEmpty();
