@@ -2,6 +2,7 @@ package io.runflat.groups;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.ExpirationClock;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.GroupLogReplayer.Progress;
 import io.runflat.groups.log.LogEntry.StoredOffset;
@@ -42,6 +43,7 @@ final class GroupCoordinator {
     private final RandomGenerator random;
     private final GroupLogReplayer replayer;
     private final LogWriter writer;
+    private final ExpirationClock expirationClock;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
     private boolean refreshScheduled;
@@ -54,6 +56,7 @@ final class GroupCoordinator {
         this.loop = shard.getLoop();
         this.partition = partition;
         this.random = random;
+        this.expirationClock = new ExpirationClock(loop.getClock());
         this.storeMemory = memory.reserveBytes(0);
         this.replayer = new GroupLogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
@@ -189,7 +192,7 @@ final class GroupCoordinator {
                 new LogTrimmer(partition, loop, config, replayer, writer, this::refreshState),
                 loop.schedulePeriodic(
                         config.retentionCheckIntervalMs(),
-                        () -> serveRequest(leader -> leader.offsets().expireOffsets(), _ -> {})));
+                        () -> serveRequest(leader -> leader.offsets().expireOffsets(expirationClock), _ -> {})));
     }
 
     private void scheduleRefresh(long delayMs) {

@@ -2,6 +2,7 @@ package io.runflat.groups;
 
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.ExpirationClock;
 import io.runflat.common.PartitionId;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.LogEntry.Expiration;
@@ -67,7 +68,7 @@ final class OffsetManager {
             callback.accept(ItemErrors.createUniform(admission));
             return;
         }
-        long nowMs = getWallClockMs();
+        long nowMs = shard.getLoop().getClock().getWallClockMs();
         Map<PartitionId, GroupError> refused = new HashMap<>();
         List<StoredOffset> accepted = new ArrayList<>();
         request.offsets().forEach((partitionId, offset) -> {
@@ -135,7 +136,8 @@ final class OffsetManager {
     }
 
     /** Removes expired offsets, the offsets of deleted topics, and groups that have nothing left. */
-    void expireOffsets() {
+    void expireOffsets(ExpirationClock clock) {
+        clock.updateTime();
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             Group group = liveGroups.findGroup(stored.getId());
             if (group != null && group.getState() != GroupState.STABLE) {
@@ -144,7 +146,7 @@ final class OffsetManager {
             Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
             long emptySinceMs = group == null ? stored.getMembership().timestampMs() : 0;
             List<ExpiredOffset> expired = stored.getOffsets().stream()
-                    .filter(offset -> isExpired(offset, subscribed, emptySinceMs))
+                    .filter(offset -> isExpired(offset, subscribed, emptySinceMs, clock))
                     .limit(MAX_EXPIRED_OFFSETS_PER_GROUP)
                     .map(offset -> new ExpiredOffset(offset.partitionId(), offset.commitTimestampMs()))
                     .toList();
@@ -156,13 +158,14 @@ final class OffsetManager {
         }
     }
 
-    private boolean isExpired(StoredOffset offset, Predicate<String> subscribed, long emptySinceMs) {
+    private boolean isExpired(
+            StoredOffset offset, Predicate<String> subscribed, long emptySinceMs, ExpirationClock clock) {
         TopicInfo topic = shard.getImage().topics().get(offset.partitionId().topicId());
         if (topic == null) {
             return true;
         }
         long retentionMs = offset.retentionMs() < 0 ? config.offsetsRetentionMs() : offset.retentionMs();
-        long unusedMs = getWallClockMs() - Math.max(offset.commitTimestampMs(), emptySinceMs);
+        long unusedMs = clock.getTimeMs(retentionMs) - Math.max(offset.commitTimestampMs(), emptySinceMs);
         return unusedMs >= retentionMs && !subscribed.test(topic.name());
     }
 
@@ -175,9 +178,5 @@ final class OffsetManager {
             return GroupError.NONE;
         }
         return liveGroups.hasGroup(request.groupId()) ? GroupError.UNKNOWN_MEMBER_ID : GroupError.ILLEGAL_GENERATION;
-    }
-
-    private long getWallClockMs() {
-        return shard.getLoop().getClock().getWallClockMs();
     }
 }

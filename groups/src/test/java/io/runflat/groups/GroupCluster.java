@@ -24,6 +24,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Shards;
+import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ public final class GroupCluster {
 
     final SimulationScheduler scheduler;
     final FakeLog log;
+    final List<SimulatedProcess> processes = new ArrayList<>();
     final List<CreateTopicsRequest> creationRequests = new ArrayList<>();
     Outcome creationOutcome = Outcome.SUCCESS;
     boolean offsetsTopicExists = true;
@@ -84,7 +86,8 @@ public final class GroupCluster {
     /** Starts a broker that has to load the log, and returns its ID. */
     int addBroker() {
         int brokerId = brokers.size();
-        EventLoop loop = scheduler.createProcess("broker-" + brokerId).createLoop("shard");
+        processes.add(scheduler.createProcess("broker-" + brokerId));
+        EventLoop loop = processes.getLast().createLoop("shard");
         FakeReplica replica = new FakeReplica(brokerId, log, loop);
         log.replicas.add(replica);
         FakeShard shard = new FakeShard(loop, replica, this::createImage);

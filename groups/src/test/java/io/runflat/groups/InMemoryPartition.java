@@ -149,12 +149,13 @@ public abstract class InMemoryPartition implements Partition {
     }
 
     @Override
-    public void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback) {
+    public void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback) {
         long maxTimestamp = batches.stream()
+                .filter(batch -> RecordBatches.getEndOffset(batch, 0) > fromOffset)
                 .mapToLong(batch -> RecordBatches.getMaxTimestamp(batch, 0))
                 .max()
                 .orElse(0);
-        findBatchByTimestamp(maxTimestamp, startOffset, callback);
+        findBatchByTimestamp(maxTimestamp, fromOffset, callback);
     }
 
     @Override

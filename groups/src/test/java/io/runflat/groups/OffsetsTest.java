@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OffsetsTest {
     private final GroupCluster cluster = new GroupCluster(1);
@@ -126,6 +128,18 @@ class OffsetsTest {
         assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_1);
         cluster.runForMs(RETENTION_MS / 2);
         assertThat(listGroups(0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void forwardClockJumpExpiresNoOffsetEarly(int coordinatorId) {
+        cluster.commitOffset(ORDERS_0, 5);
+        cluster.processes.get(coordinatorId).shiftWallClock(1_000 * RETENTION_MS);
+        cluster.moveCoordinator(coordinatorId);
+        cluster.runForMs(RETENTION_MS - CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
+        cluster.runForMs(3 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).isEmpty();
     }
 
     @Test

@@ -58,6 +58,21 @@ class OffsetQueryTest {
     }
 
     @Test
+    void maxTimestampIgnoresRecordsBelowTheLogStart() {
+        partition.addBatch(createBatch("none", 10, 90, 20, 60, 60, 30));
+        partition.startOffset = 1;
+        assertThat(listOffset(-3, 11).offset()).isEqualTo(2);
+
+        partition.addBatch(createBatch("none", 10, 40, 60, 50));
+        assertThat(List.of(1L, 3L, 4L, 7L, 8L))
+                .extracting(startOffset -> {
+                    partition.startOffset = startOffset;
+                    return listOffset(-3, 11).offset();
+                })
+                .containsExactly(2L, 3L, 6L, 7L, -1L);
+    }
+
+    @Test
     void answersTheTieredStorageQueries() {
         assertThat(List.of(-4L, -5L, -6L))
                 .extracting(timestamp -> listOffset(timestamp, 11).offset())

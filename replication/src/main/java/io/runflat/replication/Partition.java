@@ -70,7 +70,7 @@ public interface Partition {
     /** See {@link io.runflat.storage.PartitionLog#findBatchByTimestamp}. */
     void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);
 
-    void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback);
+    void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback);
 
     /**
      * On the leader, raises the log start offset to {@code offset}, which is at most the high watermark. Completes once

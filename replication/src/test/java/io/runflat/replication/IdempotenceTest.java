@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.replication.state.SequenceGaps;
+import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.history.ProducerTable;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class IdempotenceTest {
@@ -175,6 +177,41 @@ class IdempotenceTest {
         assertThat(gap.error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(gap.baseOffset).isEqualTo(-1);
         assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void idleProducersExpireEarlyOnlyAboveTheLimit() {
+        appendFromNewProducers(0, TestBroker.MAX_PRODUCER_COUNT);
+        cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(16));
+        ProducerHistory history = cluster.getBroker(2).getLog().getProducerHistory();
+        assertThat(history.containsProducer(0)).isTrue();
+
+        appendFromNewProducers(100, 1);
+        cluster.scheduler.runForMs(10_000);
+        assertThat(history.containsProducer(0)).isFalse();
+        assertThat(history.containsProducer(100)).isTrue();
+    }
+
+    @Test
+    void newProducerWaitsAtTwiceTheLimitWhileKnownOnesContinue() {
+        TestBroker leader = cluster.getBroker(1);
+        appendFromNewProducers(100, 2 * TestBroker.MAX_PRODUCER_COUNT);
+        cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(14));
+        assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.STORAGE_ERROR);
+        assertThat(cluster.waitForResult(leader.append(0, 100, 0, 0)).baseOffset)
+                .isZero();
+        assertThat(cluster.waitForResult(leader.append(0, 100, 0, 1)).error).isEqualTo(PartitionError.NONE);
+        assertThat(cluster.waitForResult(leader.append(0)).error).isEqualTo(PartitionError.NONE);
+
+        cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(2));
+        assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.NONE);
+    }
+
+    private void appendFromNewProducers(long firstId, int count) {
+        for (long producerId = firstId; producerId < firstId + count; producerId++) {
+            assertThat(cluster.waitForResult(cluster.getBroker(1).append(0, producerId, 0, 0)).error)
+                    .isEqualTo(PartitionError.NONE);
+        }
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A broker's storage and replication on a simulated disk and network. */
 final class TestBroker {
+    static final int MAX_PRODUCER_COUNT = 20;
     static final int BATCH_SIZE = 200;
 
     final int id;
@@ -81,7 +82,9 @@ final class TestBroker {
                 new IoLoops(walLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
         directory = scheduler.runUntilComplete(DataDirectories.open(
                 Path.of("/data"),
-                StorageConfig.createTiny().withScrub(new StorageConfig.Scrub(1 << 20, 5_000)),
+                StorageConfig.createTiny()
+                        .withScrub(new StorageConfig.Scrub(1 << 20, 5_000))
+                        .withMaxProducerCount(MAX_PRODUCER_COUNT),
                 fileSystem,
                 List.of(shardLoop),
                 ioLoops,

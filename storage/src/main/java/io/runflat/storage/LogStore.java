@@ -30,6 +30,9 @@ public interface LogStore {
     /** Like {@link #hasCapacity}, but refuses catch-up data before its backlog makes the directory degraded. */
     boolean hasCatchUpCapacity(int sizeBytes);
 
+    /** Returns whether a leader may accept the first batch of a producer that its log does not know. */
+    boolean hasProducerCapacity();
+
     /** Returns whether the disk keeps up well enough to take more catch-up data beside the live traffic. */
     boolean hasSpareBandwidth();
 

@@ -111,8 +111,8 @@ public interface PartitionLog {
     /** Finds the first committed batch that ends above {@code fromOffset} and has a maximum timestamp of at least {@code timestampMs}. */
     void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);
 
-    /** Finds the first committed batch with the highest maximum timestamp. */
-    void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback);
+    /** Finds the first batch with the highest maximum timestamp among the committed ones that end above {@code fromOffset}. */
+    void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback);
 
     LogDamage getDamage();
 }

@@ -25,6 +25,8 @@ public interface ProducerHistory {
      */
     long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount);
 
+    boolean containsProducer(long producerId);
+
     /** Classifies the batch at {@code index}. One without a producer ID is always next in sequence. */
     default long classifyBatch(ByteBuf source, int index) {
         long producerId = RecordBatches.getProducerId(source, index);

@@ -9,14 +9,17 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     private static final int KIB = 1024;
     private static final int MIB = 1024 * KIB;
     private static final long GIB = 1024L * MIB;
+    private static final long DEFAULT_MAX_PRODUCER_COUNT = 1 << 20;
 
     /**
      * @param budgetBytes the limit for log tails and the cold cache together
      * @param minChunkBytes the first allocation of a log
      * @param maxChunkBytes the largest allocation that holds several batches
+     * @param maxProducerCount above this many pairs of a producer and a log on the heap, idle producers expire early
      */
-    public record Memory(long budgetBytes, int minChunkBytes, int maxChunkBytes) {
+    public record Memory(long budgetBytes, int minChunkBytes, int maxChunkBytes, long maxProducerCount) {
         public Memory {
+            requireAtLeast("maxProducerCount", maxProducerCount, 1);
             requireAtLeast("minChunkBytes", minChunkBytes, 1);
             requireAtLeast("maxChunkBytes", maxChunkBytes, minChunkBytes);
             requireAtLeast("budgetBytes", budgetBytes, 16L * maxChunkBytes);
@@ -147,7 +150,11 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
         int walFileCount = Math.clamp(volumeBytes / 8 / walFileBytes, 4, 256);
         int spanFileCount = Math.clamp(volumeBytes / 32 / walFileBytes, walFileCount / 2, Integer.MAX_VALUE);
         return new StorageConfig(
-                new Memory(Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB), 2 * KIB, 128 * KIB),
+                new Memory(
+                        Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB),
+                        2 * KIB,
+                        128 * KIB,
+                        DEFAULT_MAX_PRODUCER_COUNT),
                 new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(MIB, 2 * MIB, 32 * KIB, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
                 new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
@@ -158,7 +165,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     /** Returns sizes for simulations: a few hundred KB reach recycling, checkpoints, eviction and cold reads. */
     public static StorageConfig createTiny() {
         return new StorageConfig(
-                new Memory(128 * KIB, 256, 2 * KIB),
+                new Memory(128 * KIB, 256, 2 * KIB, DEFAULT_MAX_PRODUCER_COUNT),
                 new Wal(64 * KIB, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(8 * KIB, 4 * KIB, KIB, 2 * KIB, 64 * KIB),
                 new Sharing(KIB, 0.2, 2, 128 * KIB),
@@ -167,13 +174,15 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     }
 
     public StorageConfig withMemoryBudget(long budgetBytes) {
-        return new StorageConfig(
-                new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes),
-                wal,
-                segments,
-                sharing,
-                timing,
-                scrub);
+        return withMemory(new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, memory.maxProducerCount));
+    }
+
+    public StorageConfig withMaxProducerCount(long count) {
+        return withMemory(new Memory(memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, count));
+    }
+
+    private StorageConfig withMemory(Memory newMemory) {
+        return new StorageConfig(newMemory, wal, segments, sharing, timing, scrub);
     }
 
     public StorageConfig withSharing(Sharing newSharing) {

@@ -32,6 +32,7 @@ final class SimulatedStorage {
     final SimulatedFileSystem fileSystem;
     StorageConfig config = StorageConfig.createTiny();
     int shardCount = 2;
+    long wallClockErrorMs;
     SimulatedProcess process;
     SimulatedEventLoop walLoop;
     SimulatedEventLoop backgroundLoop;
@@ -49,6 +50,7 @@ final class SimulatedStorage {
 
     CompletableFuture<DataDirectory> beginOpen(FileSystem openedFileSystem) {
         process = scheduler.createProcess("broker");
+        process.shiftWallClock(wallClockErrorMs);
         walLoop = process.createIoLoop("wal");
         backgroundLoop = process.createIoLoop("background");
         readLoop = process.createIoLoop("read");
@@ -181,7 +183,7 @@ final class SimulatedStorage {
 
     BatchLookup findMaxTimestamp(PartitionLog log) {
         CompletableFuture<BatchLookup> result = new CompletableFuture<>();
-        log.findBatchWithMaxTimestamp(result::complete);
+        log.findBatchWithMaxTimestamp(0, result::complete);
         return scheduler.runUntilComplete(result);
     }
 

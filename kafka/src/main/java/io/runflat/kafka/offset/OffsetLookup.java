@@ -14,6 +14,7 @@ import io.runflat.kafka.record.RecordPosition;
 import io.runflat.replication.Partition;
 import io.runflat.storage.BatchLookup;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
@@ -36,7 +37,7 @@ record OffsetLookup(
         // Until the marker commits, the high watermark may be below offsets that clients have seen.
         boolean markerCommitted = leader.isMarkerCommitted();
         if (timestamp >= 0) {
-            findBatch(timestamp, leader.getLogStartOffset(), markerCommitted);
+            findBatch(leader.getLogStartOffset(), markerCommitted);
         } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
             long offset = leader.getLogStartOffset();
             completeLookup(
@@ -51,50 +52,75 @@ record OffsetLookup(
             completeLookup(new RecordPosition(
                     leader.getHighWatermark(), -1, leader.getInfo().leaderEpoch()));
         } else {
-            leader.findBatchWithMaxTimestamp(lookup -> onBatchLookup(lookup, true));
+            findMaxBatch(leader.getLogStartOffset(), NO_RECORD);
         }
     }
 
-    private void findBatch(long minTimestamp, long fromOffset, boolean markerCommitted) {
-        if (leader.isClosed()) {
-            call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
-        } else {
-            leader.findBatchByTimestamp(minTimestamp, fromOffset, lookup -> onBatchLookup(lookup, markerCommitted));
-        }
+    /** Continues with the next batch if all matching records are below the log start offset. */
+    private void findBatch(long fromOffset, boolean markerCommitted) {
+        lookUpBatch(
+                callback -> leader.findBatchByTimestamp(timestamp, fromOffset, callback),
+                markerCommitted ? () -> completeLookup(NO_RECORD) : this::waitForMarker,
+                (batch, startOffset) -> {
+                    RecordPosition record = RecordPosition.findFirstRecord(batch, timestamp, startOffset);
+                    return record != null
+                            ? () -> completeLookup(record)
+                            : () -> findBatch(RecordBatches.getEndOffset(batch, 0), markerCommitted);
+                });
     }
 
-    private void onBatchLookup(BatchLookup lookup, boolean markerCommitted) {
+    /** If a batch's maximum is below the log start offset, its other records compete with the later batches. */
+    private void findMaxBatch(long fromOffset, RecordPosition earlierBest) {
+        lookUpBatch(
+                callback -> leader.findBatchWithMaxTimestamp(fromOffset, callback),
+                () -> completeLookup(earlierBest),
+                (batch, startOffset) -> {
+                    RecordPosition record = RecordPosition.findMaxRecord(batch, startOffset);
+                    boolean keepsEarlier = earlierBest.offset() >= startOffset;
+                    RecordPosition previous = keepsEarlier ? earlierBest : NO_RECORD;
+                    RecordPosition best = record == null || (keepsEarlier && record.timestamp() <= previous.timestamp())
+                            ? previous
+                            : record;
+                    return record != null && record.timestamp() == RecordBatches.getMaxTimestamp(batch, 0)
+                            ? () -> completeLookup(best)
+                            : () -> findMaxBatch(RecordBatches.getEndOffset(batch, 0), best);
+                });
+    }
+
+    /** Runs on a decompression thread, and returns the next step for the shard's event loop. */
+    private interface BatchSearch {
+        Runnable searchBatch(ByteBuf batch, long startOffset);
+    }
+
+    private void lookUpBatch(Consumer<Consumer<BatchLookup>> query, Runnable onNotFound, BatchSearch search) {
         if (leader.isClosed()) {
             call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
             return;
         }
-        switch (lookup) {
-            case BatchLookup.Found found -> {
-                long startOffset = leader.getLogStartOffset();
-                decompressionExecutor.execute(
-                        () -> searchBatch(Unpooled.wrappedBuffer(found.batch()), startOffset, markerCommitted));
+        query.accept(lookup -> {
+            if (leader.isClosed()) {
+                call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
+                return;
             }
-            case BatchLookup.NotFound _ when markerCommitted -> completeLookup(NO_RECORD);
-            case BatchLookup.NotFound _ -> waitForMarker();
-            case BatchLookup.Failed _ -> call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
-        }
+            switch (lookup) {
+                case BatchLookup.Found found -> {
+                    long startOffset = leader.getLogStartOffset();
+                    decompressionExecutor.execute(
+                            () -> runSearch(search, Unpooled.wrappedBuffer(found.batch()), startOffset));
+                }
+                case BatchLookup.NotFound _ -> onNotFound.run();
+                case BatchLookup.Failed _ -> call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
+            }
+        });
     }
 
-    /** Runs on a decompression thread. The search continues if all matching records are below the log start offset. */
-    private void searchBatch(ByteBuf batch, long startOffset, boolean markerCommitted) {
-        long minTimestamp = timestamp == MAX_TIMESTAMP ? RecordBatches.getMaxTimestamp(batch, 0) : timestamp;
-        long endOffset = RecordBatches.getEndOffset(batch, 0);
+    private void runSearch(BatchSearch search, ByteBuf batch, long startOffset) {
         try {
-            RecordPosition record = RecordPosition.findFirstRecord(batch, minTimestamp, startOffset);
-            call.getLoop()
-                    .execute(
-                            record != null
-                                    ? () -> completeLookup(record)
-                                    : () -> findBatch(minTimestamp, endOffset, markerCommitted));
+            call.getLoop().execute(search.searchBatch(batch, startOffset));
         } catch (RuntimeException e) {
             LOG.error(
                     "Cannot read the stored batch that ends at offset {} of {}. Check the directory with `runflat log verify`",
-                    endOffset,
+                    RecordBatches.getEndOffset(batch, 0),
                     leader.getId(),
                     e);
             call.getLoop().execute(() -> call.completeWithError(Errors.KAFKA_STORAGE_ERROR));

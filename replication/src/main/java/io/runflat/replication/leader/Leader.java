@@ -127,6 +127,14 @@ public final class Leader {
             callback.onAppendComplete(PartitionError.NOT_ENOUGH_REPLICAS, -1);
             return;
         }
+        if (!replica.getStore().hasProducerCapacity()
+                && producerId != RecordBatches.NO_PRODUCER_ID
+                && !log.getProducerHistory().containsProducer(producerId)) {
+            CodeProbes.recordHit("replication.new_producer_refused");
+            gaps.recordRefusal(source, index, shard.getTimeMs());
+            callback.onAppendComplete(PartitionError.STORAGE_ERROR, -1);
+            return;
+        }
         PartitionError error = gaps.checkBatch(classification, source, index, shard.getTimeMs());
         if (error != PartitionError.NONE) {
             callback.onAppendComplete(error, -1);

@@ -237,11 +237,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
-    public void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback) {
+    public void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback) {
         if (closed) {
             callback.accept(new BatchLookup.Failed());
         } else {
-            log.findBatchWithMaxTimestamp(callback);
+            log.findBatchWithMaxTimestamp(fromOffset, callback);
         }
     }
 

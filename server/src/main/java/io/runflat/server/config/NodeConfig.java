@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** A node's validated settings, from which the configuration of each module is created. Immutable. */
 public final class NodeConfig {
+    /** A producer takes at most 256 bytes in a log, so the limit of producers stands for a quarter of the heap. */
+    private static final int HEAP_BYTES_PER_PRODUCER = 1024;
+
     private static final int MAX_DEFAULT_SHARD_COUNT = 8;
     private static final long MIB = 1024 * 1024;
 
@@ -118,6 +121,9 @@ public final class NodeConfig {
         StorageConfig defaults = StorageConfig.createDefault(memoryBytesPerDirectory, volumeBytes);
         StorageConfig.Timing timing = defaults.timing();
         return defaults.withMemoryBudget(values.getValue(Settings.STORAGE_MEMORY_BYTES))
+                .withMaxProducerCount(Runtime.getRuntime().maxMemory()
+                        / HEAP_BYTES_PER_PRODUCER
+                        / getDirectories().size())
                 .withScrub(new StorageConfig.Scrub(
                         values.getValue(Settings.STORAGE_SCRUB_BYTES_PER_SECOND),
                         values.getValue(Settings.STORAGE_SCRUB_INTERVAL_MS)))

@@ -228,7 +228,8 @@ public final class DirectoryRecovery {
                 segmentWriter,
                 createSegmentReader(),
                 new ScrubPacer(context),
-                new AtomicLong(highestLogId));
+                new AtomicLong(highestLogId),
+                new AtomicLong());
         List<ShardLogStore> stores = new ArrayList<>();
         for (int shard = 0; shard < shardLoops.size(); shard++) {
             stores.add(new ShardLogStore(

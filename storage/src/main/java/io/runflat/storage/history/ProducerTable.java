@@ -68,6 +68,15 @@ public final class ProducerTable implements ProducerHistory {
         return precedesRing(row, state, baseSequence, recordCount) ? OLD_DUPLICATE : OUT_OF_ORDER_SEQUENCE;
     }
 
+    @Override
+    public boolean containsProducer(long producerId) {
+        return findRow(producerId) != MISSING;
+    }
+
+    public int getProducerCount() {
+        return rowsEnd / ROW_WORDS;
+    }
+
     /** Returns whether the sequences are within the contiguous run and before its last five batches. */
     private boolean precedesRing(int row, long state, int baseSequence, int recordCount) {
         int nextSequence = getNextSequence(row, state);

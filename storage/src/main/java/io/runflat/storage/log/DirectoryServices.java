@@ -18,4 +18,5 @@ public record DirectoryServices(
         SegmentWriter segmentWriter,
         SegmentReader segmentReader,
         ScrubPacer scrubPacer,
-        AtomicLong highestLogId) {}
+        AtomicLong highestLogId,
+        AtomicLong producerCount) {}

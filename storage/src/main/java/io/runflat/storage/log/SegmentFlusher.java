@@ -84,11 +84,9 @@ final class SegmentFlusher {
         }
     }
 
-    /** Retention sees only segments, so old data is flushed however small it is. */
-    void flushIfOld(WalBackedLog log, long nowMs, long wallClockMs) {
-        LogTail tail = log.state.tail;
-        Chunk oldest = tail.getFlushableBytes() == 0 ? null : tail.findChunk(tail.getFlushedOffset());
-        if (oldest == null) {
+    /** Retention sees only segments, so data is flushed well before it expires, however small it is. */
+    void flushIfOld(WalBackedLog log, long nowMs) {
+        if (log.state.tail.getFlushableBytes() == 0) {
             return;
         }
         if (log.flushProgress.waitingSinceMs == NOT_WAITING) {
@@ -96,8 +94,10 @@ final class SegmentFlusher {
         }
         LogConfig logConfig = log.getConfig();
         long maxAgeMs = Math.min(config.timing().idleFlushMs(), logConfig.segmentMs());
-        if (nowMs - log.flushProgress.waitingSinceMs >= maxAgeMs
-                || SegmentList.isExpired(logConfig, oldest.getMaxTimestampMs(), wallClockMs)) {
+        if (logConfig.retentionMs() != LogConfig.UNLIMITED) {
+            maxAgeMs = Math.min(maxAgeMs, logConfig.retentionMs() / 2);
+        }
+        if (nowMs - log.flushProgress.waitingSinceMs >= maxAgeMs) {
             requestFlush(log);
         }
     }

@@ -3,6 +3,7 @@ package io.runflat.storage.log;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.ExpirationClock;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.segment.Segment;
@@ -85,14 +86,14 @@ final class SegmentList {
     }
 
     /** Returns the end of the segments that retention deletes, or 0. */
-    long findExpiredEnd(LogConfig config, long logSizeBytes, long wallClockMs) {
+    long findExpiredEnd(LogConfig config, long logSizeBytes, ExpirationClock clock) {
         long endOffset = 0;
         long remainingBytes = logSizeBytes;
         for (Segment segment : segments) {
             remainingBytes -= segment.batchBytes();
             boolean exceedsSize =
                     config.retentionBytes() != LogConfig.UNLIMITED && remainingBytes >= config.retentionBytes();
-            if (!exceedsSize && !isExpired(config, segment.getRetentionTimeMs(), wallClockMs)) {
+            if (!exceedsSize && !isExpired(config.retentionMs(), segment, clock)) {
                 break;
             }
             endOffset = segment.endOffset();
@@ -100,8 +101,10 @@ final class SegmentList {
         return endOffset;
     }
 
-    static boolean isExpired(LogConfig config, long timeMs, long wallClockMs) {
-        return config.retentionMs() != LogConfig.UNLIMITED && wallClockMs - timeMs > config.retentionMs();
+    private static boolean isExpired(long retentionMs, Segment segment, ExpirationClock clock) {
+        return retentionMs != LogConfig.UNLIMITED
+                && clock.getTimeMs(retentionMs) - segment.getRetentionTimeMs(retentionMs, clock.getWallClockMs())
+                        > retentionMs;
     }
 
     void encodeSegments(ByteBuf output) {

@@ -5,6 +5,7 @@ import static io.runflat.common.Checks.checkState;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
+import io.runflat.common.ExpirationClock;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** The logs of one shard and their periodic maintenance. Owned by the shard's event loop, except where noted. */
 public final class ShardLogStore implements LogStore {
     private static final long SLOW_WAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final int EXPIRATION_CHECKS_PER_TIMEOUT = 100;
 
     final DirectoryServices services;
     final StorageConfig config;
@@ -38,6 +38,8 @@ public final class ShardLogStore implements LogStore {
     final Scrubber scrubber;
 
     private final DirectoryStatus status;
+    private final ExpirationClock expirationClock;
+    private final ProducerExpirer producerExpirer;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
 
     /** Segments whose removal is not yet durable, in WAL order. */
@@ -45,7 +47,7 @@ public final class ShardLogStore implements LogStore {
 
     private long tickTimeMs;
     private long lastRetentionMs;
-    private long lastExpirationMs;
+
     private volatile long backlogBytes;
     private volatile long walBacklogBytes;
 
@@ -63,7 +65,14 @@ public final class ShardLogStore implements LogStore {
                 config.memory().getColdCacheBytes() / memory.getBudget().getShardCount());
         this.tickTimeMs = loop.getClock().getMonotonicMs();
         this.lastRetentionMs = tickTimeMs;
-        this.lastExpirationMs = tickTimeMs;
+        this.expirationClock = new ExpirationClock(
+                loop.getClock(),
+                recoveredLogs.stream()
+                        .flatMap(state -> state.getSegments().stream())
+                        .mapToLong(Segment::modifiedMs)
+                        .max()
+                        .orElse(Long.MAX_VALUE));
+        this.producerExpirer = new ProducerExpirer(config, services.producerCount(), tickTimeMs);
         this.backlogBytes = memory.getFlushableBytes();
         this.scrubber = new Scrubber(this, logs.values());
         recoveredLogs.forEach(state -> logs.put(state.partitionId, new WalBackedLog(this, state)));
@@ -113,6 +122,11 @@ public final class ShardLogStore implements LogStore {
     @Override
     public boolean hasCatchUpCapacity(int sizeBytes) {
         return hasCapacity(sizeBytes) && isBacklogBelow(config.memory().getPinnedLimitBytes() / 2);
+    }
+
+    @Override
+    public boolean hasProducerCapacity() {
+        return producerExpirer.hasCapacity();
     }
 
     @Override
@@ -218,21 +232,16 @@ public final class ShardLogStore implements LogStore {
         if (tickTimeMs - lastRetentionMs >= config.timing().retentionCheckMs()) {
             lastRetentionMs = tickTimeMs;
             applyRetention();
+            producerExpirer.publishCount(logs.values());
         }
-        long expirationMs = config.timing().producerExpirationMs();
-        if (tickTimeMs - lastExpirationMs >= expirationMs / EXPIRATION_CHECKS_PER_TIMEOUT) {
-            lastExpirationMs = tickTimeMs;
-            for (WalBackedLog log : logs.values()) {
-                log.state.producers.expireProducers(tickTimeMs - expirationMs, log.getCommittedOffset());
-            }
-        }
+        producerExpirer.expireIfDue(logs.values(), tickTimeMs);
     }
 
     private void applyRetention() {
-        long wallClockMs = loop.getClock().getWallClockMs();
+        expirationClock.updateTime();
         for (WalBackedLog log : logs.values()) {
-            log.applyRetention(wallClockMs);
-            flusher.flushIfOld(log, tickTimeMs, wallClockMs);
+            log.applyRetention(expirationClock);
+            flusher.flushIfOld(log, tickTimeMs);
         }
         long walStallMs = TimeUnit.NANOSECONDS.toMillis(
                 submitter.getStallNanos(loop.getClock().getMonotonicNanos()));

@@ -44,12 +44,12 @@ final class TimestampSearch {
         callback.accept(searchTail(timestampMs, Math.max(offset, tail.getFirstOffset())));
     }
 
-    void findBatchWithMaxTimestamp() {
+    void findBatchWithMaxTimestamp(long fromOffset) {
         if (log.isClosed()) {
             callback.accept(new BatchLookup.Failed());
             return;
         }
-        long startOffset = log.getStartOffset();
+        long startOffset = Math.max(fromOffset, log.getStartOffset());
         long maxTimestampMs = findUnflushedMaxTimestamp(Math.max(startOffset, tail.getFlushedOffset()));
         for (Segment segment : log.state.getSegments()) {
             if (segment.baseOffset() >= startOffset) {

@@ -5,6 +5,7 @@ import static io.runflat.common.Checks.checkState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
+import io.runflat.common.ExpirationClock;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -232,8 +233,8 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void findBatchWithMaxTimestamp(Consumer<BatchLookup> callback) {
-        store.loop.execute(() -> new TimestampSearch(this, coldReader, callback).findBatchWithMaxTimestamp());
+    public void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback) {
+        store.loop.execute(() -> new TimestampSearch(this, coldReader, callback).findBatchWithMaxTimestamp(fromOffset));
     }
 
     @Override
@@ -297,9 +298,9 @@ final class WalBackedLog implements PartitionLog {
         return state.createImage(store.getTickTimeMs());
     }
 
-    void applyRetention(long wallClockMs) {
+    void applyRetention(ExpirationClock clock) {
         long previousStartOffset = getStartOffset();
-        raiseStartOffset(state.segments.findExpiredEnd(config, getSizeBytes(), wallClockMs));
+        raiseStartOffset(state.segments.findExpiredEnd(config, getSizeBytes(), clock));
         if (getStartOffset() > previousStartOffset) {
             notifyListener(Listener::onReadReady);
         }

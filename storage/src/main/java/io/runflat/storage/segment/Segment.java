@@ -95,9 +95,18 @@ public record Segment(
         return sharedBytes > 0;
     }
 
-    /** The time from which retention counts: the highest timestamp, or the last write if no batch has one. */
-    public long getRetentionTimeMs() {
-        return maxTimestampMs >= 0 ? maxTimestampMs : modifiedMs;
+    /**
+     * Returns the time from which retention counts. That is the highest timestamp, which all replicas share, unless it is
+     * missing, in the future, or was already expired at the last write. Then a producer's clock must neither delete the
+     * records at once nor retain the log forever, and the last write counts, unless this node's clock was ahead at that time.
+     */
+    public long getRetentionTimeMs(long retentionMs, long nowMs) {
+        if (maxTimestampMs < 0 || maxTimestampMs > nowMs) {
+            return modifiedMs;
+        }
+        boolean wasExpired = modifiedMs - maxTimestampMs > retentionMs;
+        boolean clockWasAhead = modifiedMs - nowMs > retentionMs;
+        return wasExpired && !clockWasAhead ? modifiedMs : maxTimestampMs;
     }
 
     /** The file name without suffix. */

@@ -1,0 +1,115 @@
+package io.runflat.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retention by time with wrong clocks of producers and of the broker. */
+final class RetentionClockTest {
+    private static final long RETENTION_MS = 100_000;
+    private static final long YEAR_MS = 365 * 86_400_000L;
+
+    /** Covers the idle flush and a retention check. */
+    private static final long TOLERANCE_MS = 7_000;
+
+    private final SimulatedStorage storage = new SimulatedStorage(5).startDirectory();
+    private PartitionLog log = storage.createLog(0);
+
+    @BeforeEach
+    void limitRetention() {
+        setRetentionMs(RETENTION_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, -1, 0, 1_700_000_000, 1_700_000_000_000_000L, Long.MAX_VALUE})
+    void implausibleTimestampExpiresByWriteTime(long timestampMs) {
+        commitBatch(timestampMs);
+        assertExpiresAfter(RETENTION_MS);
+    }
+
+    @Test
+    void copiedBatchExpiresByItsTimestamp() {
+        commitBatch(storage.process.getWallClockMs() - RETENTION_MS / 2);
+        assertExpiresAfter(RETENTION_MS / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {RETENTION_MS, YEAR_MS})
+    void forwardJumpDeletesNothingEarly(long jumpMs) {
+        commitBatch(storage.process.getWallClockMs());
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        storage.process.shiftWallClock(jumpMs);
+        assertExpiresAfter(RETENTION_MS / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR_MS, -YEAR_MS})
+    void batchWrittenBeforeAClockCorrectionExpiresOnTime(long errorMs) {
+        long timestampMs = storage.process.getWallClockMs();
+        storage.process.shiftWallClock(errorMs);
+        commitBatch(timestampMs);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        storage.process.shiftWallClock(-errorMs);
+        assertExpiresAfter(RETENTION_MS / 2);
+    }
+
+    @Test
+    void restartWithAClockThatIsAheadDeletesNothingEarly() {
+        storage.appendCommittedBatches(log, 1, 5_000);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        // A checkpoint must list the segment, or recovery rebuilds it from the WAL.
+        storage.appendCommittedBatches(storage.createLog(1), 200, 2_000);
+        storage.closeDirectory();
+        storage.wallClockErrorMs = YEAR_MS;
+        log = storage.startDirectory().findLog(0);
+        storage.getStore(1).deleteLog(storage.findLog(1));
+        setRetentionMs(RETENTION_MS);
+
+        storage.scheduler.runForMs(RETENTION_MS - 2 * TOLERANCE_MS);
+        assertThat(log.getStartOffset()).isZero();
+        storage.scheduler.runForMs(3 * TOLERANCE_MS);
+        assertThat(log.getStartOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void oldTimestampSurvivesAfterAJump() {
+        storage.process.shiftWallClock(YEAR_MS);
+        commitBatch(0);
+        assertExpiresAfter(RETENTION_MS);
+    }
+
+    @Test
+    void retentionFollowsALastingJump() {
+        storage.process.shiftWallClock(YEAR_MS);
+        commitBatch(storage.process.getWallClockMs());
+        assertExpiresAfter(RETENTION_MS);
+    }
+
+    @Test
+    void zeroRetentionDeletesAFutureTimestamp() {
+        setRetentionMs(0);
+        commitBatch(Long.MAX_VALUE);
+        storage.scheduler.runForMs(2_000);
+        assertThat(log.getStartOffset()).isEqualTo(1);
+    }
+
+    private void setRetentionMs(long retentionMs) {
+        log.setConfig(new LogConfig(retentionMs, LogConfig.UNLIMITED, 10_000, Long.MAX_VALUE));
+    }
+
+    private void commitBatch(long timestampMs) {
+        TestBatch.createNext(log, 100, timestampMs).appendTo(log);
+        log.advanceCommittedOffset(1);
+    }
+
+    private void assertExpiresAfter(long durationMs) {
+        storage.scheduler.runForMs(durationMs - 1);
+        assertThat(log.getStartOffset()).isZero();
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        assertThat(log.getStartOffset()).isEqualTo(1);
+        assertThat(storage.listFiles(".log")).isEmpty();
+    }
+}
