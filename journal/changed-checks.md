@@ -29,3 +29,7 @@ below was therefore compared with its previous version by a model that had not w
 | `QuorumReplicationTest`, full disk | Stricter: the old assertions moved to a failed disk, and a full one must now resign, rejoin and converge |
 | The simulator's bit rot | The checks are stricter and the fault occurs in more runs. In runs that allow any file, half of the faults are now limited to segments and indexes, so the WAL and checkpoints are hit less often |
 | `DataDirectoryFuzzTest`, `StockClientsIT`, `SegmentDamageTest`, `SharedFileTest` | As strict: the assertions moved, or read the same range through another interface |
+
+All 42 mutations were then run again, and a test failed for each. The simulator missed `leader-marker` and
+`heartbeat-broker-epoch` in 2,000 seeds, although it had once found both within 300. That looked like a loss of sensitivity, but
+at commit 733412d they failed only 0 and 1 of 2,000 seeds.
