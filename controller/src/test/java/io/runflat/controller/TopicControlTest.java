@@ -85,6 +85,18 @@ class TopicControlTest {
     }
 
     @Test
+    void refusesValidTopicAsUnavailableWhileAllBrokersAreFenced() {
+        List.of(1, 2, 3).forEach(cluster::crashBroker);
+        List<Topic> topics = List.of(
+                new Topic("placed", 1, 3, List.of(), Map.of()),
+                new Topic("assigned", -1, -1, List.of(List.of(1, 2)), Map.of()));
+        assertThat(cluster.sendExpectingNoChange(new CreateTopicsRequest(topics, TopicDefaults.STANDARD, false))
+                        .results())
+                .extracting(result -> result.outcome().error())
+                .containsExactly(ControllerError.BROKER_NOT_AVAILABLE, ControllerError.BROKER_NOT_AVAILABLE);
+    }
+
+    @Test
     void writesNothingForValidateOnly() {
         CreateTopicsRequest request = new CreateTopicsRequest(
                 List.of(new Topic("a", -1, -1, List.of(), Map.of())), TopicDefaults.STANDARD, true);

@@ -16,6 +16,7 @@ import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -50,6 +51,13 @@ class AdminTest {
     @EnumSource(ControllerError.class)
     void convertsEveryControllerError(ControllerError error) {
         assertThat(ControllerErrors.convertError(error) == Errors.NONE).isEqualTo(error == ControllerError.NONE);
+    }
+
+    @Test
+    void reportsUnavailableBrokersAsRetriable() {
+        assertThat(ControllerErrors.convertError(ControllerError.BROKER_NOT_AVAILABLE)
+                        .exception())
+                .isInstanceOf(RetriableException.class);
     }
 
     @ParameterizedTest

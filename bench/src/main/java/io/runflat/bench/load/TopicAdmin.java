@@ -74,16 +74,24 @@ final class TopicAdmin implements AutoCloseable {
                                 .boxed()
                                 .collect(Collectors.toMap(partition -> partition, options::getAssignedReplicas)));
         newTopic.configs(config);
-        Tasks.waitForResult(
-                admin.createTopics(List.of(newTopic)).all(), clients.getTimeout(), "Creating topic " + topic);
+        if (options.topic.isEmpty()) {
+            createAbsentTopic(newTopic);
+        } else {
+            // A chosen name may be taken, which a retry could not tell from its own earlier attempt.
+            Tasks.waitForResult(
+                    admin.createTopics(List.of(newTopic)).all(), clients.getTimeout(), "Creating topic " + topic);
+        }
         fetchEndOffsets();
     }
 
     /** Creates a topic that does not exist, with the cluster's default replica count. */
     void createDefaultTopic(String name, int count) {
-        NewTopic newTopic = new NewTopic(name, Optional.of(count), Optional.empty());
+        createAbsentTopic(new NewTopic(name, Optional.of(count), Optional.empty()));
+    }
+
+    private void createAbsentTopic(NewTopic newTopic) {
         runChange(
-                "Creating topic " + name,
+                "Creating topic " + newTopic.name(),
                 TopicExistsException.class,
                 () -> admin.createTopics(List.of(newTopic)).all());
     }

@@ -37,6 +37,7 @@ public enum ControllerError {
     DIRECTORY_ROLLED_BACK,
     RESOURCE_NOT_FOUND,
     BROKER_ID_NOT_REGISTERED,
+    /** The request is valid, and may succeed once a broker has returned. Nothing changed. */
     BROKER_NOT_AVAILABLE,
     /** A directory of the registering broker belongs to another registered broker. */
     DIRECTORY_OF_OTHER_BROKER

@@ -1,5 +1,6 @@
 package io.runflat.controller.validation;
 
+import static io.runflat.controller.protocol.ControllerError.BROKER_NOT_AVAILABLE;
 import static io.runflat.controller.protocol.ControllerError.INVALID_REPLICATION_FACTOR;
 import static io.runflat.controller.protocol.ControllerError.INVALID_REPLICA_ASSIGNMENT;
 
@@ -83,7 +84,7 @@ public final class TopicValidation {
         }
         if (brokers.stream().noneMatch(ReplicaPlacer::isAvailable)) {
             throw new RefusalException(
-                    INVALID_REPLICATION_FACTOR, "No registered broker is unfenced and has a healthy directory");
+                    BROKER_NOT_AVAILABLE, "No registered broker is unfenced and has a healthy directory");
         }
     }
 
@@ -98,7 +99,7 @@ public final class TopicValidation {
             }
             if (replicas.stream().map(state::getBroker).noneMatch(ReplicaPlacer::isAvailable)) {
                 throw new RefusalException(
-                        INVALID_REPLICA_ASSIGNMENT,
+                        BROKER_NOT_AVAILABLE,
                         "No broker of assignment " + replicas + " is unfenced and has a healthy directory");
             }
         }

@@ -13,6 +13,8 @@ public final class ControllerErrors {
             case STALE_LEADER_EPOCH -> Errors.FENCED_LEADER_EPOCH;
             case STALE_PARTITION_EPOCH -> Errors.INVALID_UPDATE_VERSION;
             case DIRECTORY_ROLLED_BACK, DIRECTORY_OF_OTHER_BROKER -> Errors.UNKNOWN_SERVER_ERROR;
+            // The Java client does not class Kafka's BROKER_NOT_AVAILABLE as retriable.
+            case BROKER_NOT_AVAILABLE -> Errors.LEADER_NOT_AVAILABLE;
             default -> Errors.valueOf(error.name());
         };
     }
