@@ -8,7 +8,7 @@ lose data, give a wrong result or leak? Then librdkafka 2.14.1 ran against four 
 | Fault | Evidence | Fix | Test |
 |---|---|---|---|
 | A broker on another broker's disk deleted every log not assigned to its own ID | Two pairs of disks swapped, started and swapped back: 0 of 10 acknowledged records, and the partition restarted at offset 0 | The controller refuses a directory ID that another broker has registered | `BrokerStartupTest`, `ChangedNodeIT` |
-| An old timestamp deleted records at once | Seconds given for milliseconds: 3 of 3 acknowledged records gone within the 20 s run, with a retention of 3 days | The write time counts | `RetentionClockTest` |
+| An old timestamp deleted records at once | Seconds given for milliseconds: 3 of 3 acknowledged records gone within seconds, with a retention of 3 days | The write time counts | `RetentionClockTest` |
 | A future timestamp stopped retention for the partition | One record in microseconds: nothing deleted with `retention.ms=2000` | The same | `RetentionClockTest` |
 | One broker's clock could delete a whole log, and followers adopt a leader's log start. It also expired offsets | From the code. The simulator's jumps are at most an hour | `ExpirationClock` | `RetentionClockTest`, `OffsetsTest` |
 | The maximum timestamp query was wrong when DeleteRecords had hidden a batch's maximum | 11 wrong answers of 25 | The batch's other records compete with later batches | `OffsetQueryTest` |
@@ -16,6 +16,9 @@ lose data, give a wrong result or leak? Then librdkafka 2.14.1 ran against four 
 | A directory that returned to `log.dirs` kept its old copies, without retention | From the code; 6 of 1,000 simulations now delete one | Deleted once the other copy is in sync and undamaged | `ChangedNodeIT` |
 | Records and SCRAM keys were readable by all users of the host | The inherited umask | The launcher removes those permissions | `NodeLifecycleIT` |
 | The damage alert fired on harmless events | 4 missing segments and 999 index slots after a power loss of 60 brokers, with no repair | Both are only diagnostic events. A file that the log still needs counts as `segment_corruption` or `segment_missing_at_start` | `SegmentDamageTest` |
+
+After the fixes, the same client run kept the old records, deleted the future one and answered all 25 maximum queries. Without
+the jump correction, five test cases fail.
 
 ### Options
 
