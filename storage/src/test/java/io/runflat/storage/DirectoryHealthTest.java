@@ -41,8 +41,8 @@ final class DirectoryHealthTest {
     }
 
     @Test
-    void longStallDegradesAndEachRelapseDoublesTheHealthyPeriod() {
-        for (long healthyPeriodMs : new long[] {3_000, 6_000, 12_000}) {
+    void longStallDegradesAndRelapsesLengthenTheHealthyPeriodUpToItsLimit() {
+        for (long healthyPeriodMs : new long[] {3_000, 6_000, 9_000, 9_000}) {
             storage.walLoop.setStalled(true);
             storage.appendBatch(log, 100);
             waitForHealth(DEGRADED, 2_700);

@@ -26,7 +26,8 @@ final class HealthMonitor {
     /** While degraded, I/O that is older than this fraction of the stall timeout restarts the healthy period. */
     private static final int PROBE_TIMEOUT_DIVISOR = 5;
 
-    private static final int MAX_BACKOFF_FACTOR = 16;
+    /** While a directory is degraded, its partitions have one copy less and its backlog grows. */
+    private static final int MAX_BACKOFF_FACTOR = 3;
 
     private final DirectoryServices services;
     private final DirectoryContext context;
