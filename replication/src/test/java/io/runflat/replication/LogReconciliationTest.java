@@ -109,7 +109,7 @@ class LogReconciliationTest {
 
     @Test
     void wipedFollowerCatchesUpFromLeadersDisk() {
-        long[] values = LongStream.range(0, 1_500).toArray();
+        long[] values = LongStream.range(0, 15_000).toArray();
         cluster.commitValues(values);
         restartWiped(third);
         cluster.waitForCatchUp(3);
@@ -149,6 +149,32 @@ class LogReconciliationTest {
     }
 
     @Test
+    void catchUpCompletesTheSmallestBacklogFirst() {
+        // With the backlog in the leader's memory, the follower's credit limits the rate.
+        for (TestBroker broker : List.of(first, third)) {
+            broker.crash();
+            broker.storageConfig = broker.storageConfig.withMemoryBudget(64 << 20);
+            broker.start();
+        }
+        cluster.partitionCount = 2;
+        cluster.electLeader(1, List.of(1, 2));
+        cluster.scheduler.runForMs(1_000);
+        third.crash();
+        cluster.scheduler.runForMs(1_000);
+        cluster.publishImage(1, 2);
+        cluster.commitValues(LongStream.range(0, 15_000).toArray());
+        first.selectPartition(1);
+        cluster.commitValues(LongStream.range(0, 12_000).toArray());
+
+        third.start();
+        third.selectPartition(1);
+        cluster.sendImage();
+        cluster.waitUntil(() -> third.getLog().getEndOffset() == 12_000);
+        third.selectPartition(0);
+        assertThat(third.getLog().getEndOffset()).isLessThan(6_000);
+    }
+
+    @Test
     void logStartDoesNotPassHighWatermark() {
         cluster.commitValues(1);
         cluster.isolate(1);
@@ -178,7 +204,7 @@ class LogReconciliationTest {
 
     @Test
     void repairsCorruptSegmentFromPeer() throws IOException {
-        long[] values = LongStream.range(0, 1_500).toArray();
+        long[] values = LongStream.range(0, 15_000).toArray();
         cluster.commitValues(values);
         Path segment = first.fileSystem.listFiles().stream()
                 .filter(file -> file.toString().endsWith(".log"))

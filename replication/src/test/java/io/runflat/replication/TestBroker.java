@@ -43,8 +43,13 @@ final class TestBroker {
 
     private final SimulationScheduler scheduler;
     private final SimulatedNetwork network;
+    /** Applies from the next start. */
+    StorageConfig storageConfig = StorageConfig.createTiny()
+            .withScrub(new StorageConfig.Scrub(1 << 20, 5_000))
+            .withMaxProducerCount(MAX_PRODUCER_COUNT);
+
     private final ControllerChannel controller;
-    private final PartitionId partitionId;
+    private PartitionId partitionId;
     private SimulatedEventLoop walLoop;
     private SimulatedEventLoop shardLoop;
     private ReplicaManager manager;
@@ -82,9 +87,7 @@ final class TestBroker {
                 new IoLoops(walLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
         directory = scheduler.runUntilComplete(DataDirectories.open(
                 Path.of("/data"),
-                StorageConfig.createTiny()
-                        .withScrub(new StorageConfig.Scrub(1 << 20, 5_000))
-                        .withMaxProducerCount(MAX_PRODUCER_COUNT),
+                storageConfig,
                 fileSystem,
                 List.of(shardLoop),
                 ioLoops,
@@ -125,6 +128,11 @@ final class TestBroker {
 
     void grantLease(long durationMs) {
         manager.renewLease(process.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(durationMs));
+    }
+
+    /** Directs the other methods to another partition of the topic. Call while no task is queued. */
+    void selectPartition(int index) {
+        partitionId = new PartitionId(partitionId.topicId(), index);
     }
 
     Partition getPartition() {

@@ -20,6 +20,7 @@ import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.network.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,6 +42,9 @@ final class TestCluster implements ControllerChannel {
     List<Integer> replicas = List.of(1, 2, 3);
     List<Integer> targetReplicas = List.of();
     List<Integer> isr = List.of(1, 2, 3);
+    /** Further partitions have the same state as the first. */
+    int partitionCount = 1;
+
     int leader = 1;
     int leaderEpoch;
     int minInsyncReplicas = 2;
@@ -66,6 +70,12 @@ final class TestCluster implements ControllerChannel {
 
     /** Sends an image with a new partition epoch to the given brokers, or to all. */
     void publishImage(int... brokerIds) {
+        sendImage(brokerIds);
+        scheduler.runForMs(20);
+    }
+
+    /** Like {@link #publishImage}, but returns before the brokers react. */
+    void sendImage(int... brokerIds) {
         version++;
         ClusterImage image = createImage();
         for (TestBroker broker : brokers) {
@@ -73,7 +83,6 @@ final class TestCluster implements ControllerChannel {
                 broker.applyImage(image);
             }
         }
-        scheduler.runForMs(20);
     }
 
     void electLeader(int newLeader, List<Integer> newIsr, int... brokerIds) {
@@ -147,7 +156,8 @@ final class TestCluster implements ControllerChannel {
                 leader == PartitionInfo.NO_BROKER,
                 forcedElectionEpoch,
                 List.of());
-        TopicInfo topic = new TopicInfo(topicId, "events", TopicConfig.DEFAULT, List.of(partition));
+        TopicInfo topic =
+                new TopicInfo(topicId, "events", TopicConfig.DEFAULT, Collections.nCopies(partitionCount, partition));
         return new ClusterImage(
                 1,
                 version,

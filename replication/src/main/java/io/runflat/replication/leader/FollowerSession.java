@@ -10,6 +10,8 @@ import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,11 +135,24 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
             ByteBuf message = startMessage(
                     Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + OutboundStream.MAX_CHUNK_BYTES));
             while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
-                sendQueue.remove().writeEntries(message);
+                takeNextStream().writeEntries(message);
             }
             expectedBytes = sendQueue.isEmpty() ? 0 : expectedBytes - message.readableBytes();
             sendMessage(message);
         }
+    }
+
+    /**
+     * Live streams take turns. Catch-up serves the smallest backlog first: with equal shares of a rate below the sum of
+     * the append rates, no stream would reach its log end and leave the rate to the others.
+     */
+    private OutboundStream takeNextStream() {
+        if (kind == SessionKind.LIVE) {
+            return sendQueue.remove();
+        }
+        OutboundStream next = Collections.min(sendQueue, Comparator.comparingLong(OutboundStream::countUnsentRecords));
+        sendQueue.remove(next);
+        return next;
     }
 
     private void releaseCredit() {

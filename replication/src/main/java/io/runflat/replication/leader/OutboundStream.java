@@ -71,6 +71,11 @@ final class OutboundStream implements BatchSink {
         return sentHighWatermark < log.getCommittedOffset() || sentOffset < log.getEndOffset();
     }
 
+    /** Returns 0 while the opening or closing entry is due, so that no backlog delays it. */
+    long countUnsentRecords() {
+        return closed || !positionChecked ? 0 : log.getEndOffset() - Math.max(sentOffset, log.getStartOffset());
+    }
+
     void onReport(int partitionEpoch, long receivedOffset, long durableOffset) {
         owner.onReport(follower, partitionEpoch, receivedOffset, durableOffset);
     }
