@@ -28,6 +28,7 @@ below was therefore compared with its previous version by a model that had not w
 | Probe topics have two replicas | As strict: they time the controller, and the loss of an only replica is outside the guarantees |
 | `QuorumReplicationTest`, full disk | Stricter: the old assertions moved to a failed disk, and a full one must now resign, rejoin and converge |
 | The simulator's bit rot | The checks are stricter and the fault occurs in more runs. In runs that allow any file, half of the faults are now limited to segments and indexes, so the WAL and checkpoints are hit less often |
+| `DirectoryHealthTest` follows a lower limit of the healthy period | Stricter: each period is still bounded from both sides to 200 ms, and the limit itself is now reached |
 | `DataDirectoryFuzzTest`, `StockClientsIT`, `SegmentDamageTest`, `SharedFileTest` | As strict: the assertions moved, or read the same range through another interface |
 
 All 42 mutations were then run again, and a test failed for each. The simulator missed `leader-marker` and
