@@ -56,3 +56,49 @@ had no check for this. With one, it finds the old behaviour at seed 617.
 process now closes it, waits for space, and runs the same recovery and start-up gate as after a restart. Refusing appends below a
 free-space threshold would not have sufficed, since another program can take the space between the check and the write. With
 all three controllers' ext4 volumes filled, a leader was elected 0.5 s after they rejoined.
+
+## Independent check
+
+A model that wrote none of the product listed the promises and recorded clients against them. It used three controllers and
+four brokers with 2 cores each, and two load machines. Brokers had the default settings, except that fault injection was enabled
+and `auto.create.topics.enable=false`, so that no client recreated a deleted topic.
+
+| Promise | Record and check |
+|---|---|
+| P1, P2, P3, P6 | `bench run` with idempotent producers: one keyed run for the whole pass, and a series of 85 s runs. The series had bulk traffic with a replay, 1 MB segments, default client timeouts with lz4, and 16 producers on 300 mostly idle partitions, whose first batches meet failovers |
+| The same for librdkafka 2.14 | Idempotent producers that live for 2 s, 15 s or the whole pass. Every send must succeed. Acknowledged offsets, a tail consumer and a final read must agree |
+| P5 | Pipelined producers without idempotence, keyed and bulk: order of the acknowledged records, and only retriable errors |
+| P4 | Clients cannot observe it. The controllers' counters show that stale proposals arrived and were refused |
+| Committed offsets survive | The groups of each `bench run` |
+| A successor never serves a deleted topic's records | `--churn-topics`, and a librdkafka client that recreates four topics alternately on brokers 1 and 2 and on 3 and 4, while such a pair is cut off from the controllers |
+| Corruption is never served, and is repaired | Twelve files of one broker at a time get a flipped bit, 8 KiB of zeros or random bytes, or are truncated or deleted |
+| Empty, old and full disks need no operator | No node is helped, no process may exit except after an I/O error, and clients must progress within 120 s of the last fault |
+
+Each node applied its share of one seeded schedule, with a fault about every 10 s. Three in ten hit two or all nodes of a role.
+Wipes, old copies and corruption waited until `cluster status` reported a healthy cluster. Stalls, I/O errors, throttling and some
+full disks were injected; the other full disks were filled by a file. Partitions and power loss came from outside, independently of
+that schedule, so they overlapped with it.
+
+| | Pass 1 | Pass 1, extended |
+|---|---|---|
+| Commit | `c995708` | `ee703e4` |
+| Minutes with faults | 14 | 16 |
+| Process and disk faults | 116 | 128 |
+| Of those, wipes and old copies of brokers; of controllers | 2 and 2; 1 and 2 | 2 and 2; 2 and 2 |
+| Partitions | 7 | 6 |
+| Power losses of one node; of all brokers or all nodes | 2; 4 | 1; 5 |
+| Java histories passed | 17 of 18 | 22 of 22 |
+| Records acknowledged to Java; to librdkafka | 6,721,424; 401,377 | 12,607,617; 493,060 |
+| Topic generations checked | 1,188 | 1,561 |
+
+In pass 1, brokers and controllers lost power in two steps that followed each other at once, and one wipe of a controller was skipped
+because the cluster was not healthy. The later passes cut all seven nodes in one step. They added a long bulk run with retention,
+delayed control requests, throttled disks, and 4 instead of 2 cores per load machine.
+
+**The failed history** lost no record. All four brokers were stopping, and the creation of a valid topic got
+`INVALID_REPLICATION_FACTOR`, which clients treat as final. A manual assignment got `INVALID_REPLICA_ASSIGNMENT`, and a reserved
+name `BROKER_NOT_AVAILABLE`, which the Java client does not class as retriable either. All three now get `LEADER_NOT_AVAILABLE`.
+In each of these two passes, one further run could not start, because the generator did not retry a topic creation that timed out
+during a partition. It now does.
+
+`EarlyAppends` rarely helped under these faults: 1,134 of the 1,174 batches that it held in the extended pass waited the full 20 ms.
