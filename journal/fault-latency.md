@@ -7,7 +7,7 @@ return of leadership, and code that runs for the first time. All figures below a
 three brokers of two cores. "Busy" is a shared machine with a load average near 30, where event loops were 20 to 60 ms
 late even without a fault. "Quiet" is a machine that ran nothing else, with loop disks at 75,000 messages/s.
 
-## State on the quiet machine
+## First measurements on the quiet machine
 
 End-to-end, in ms, for partitions that the faulty broker led / followed. Outside the windows, p99 was 13 to 91 ms, depending
 on the run, and the first run was the noisiest.
@@ -23,7 +23,7 @@ on the run, and the first run was the noisiest.
 | Its recovery | 174 / 129 | 356 | | |
 | Replay at 405 MiB/s | 54 | 108 | | |
 
-Short stalls meet the 50 ms goal. **Every case with a handover or a catch-up misses it**, in the seconds of those events.
+Short stalls met the 50 ms goal. **Every case with a handover or a catch-up missed it**, in the seconds of those events.
 A broker paused for 3 s, before it had recovered from the `kill -9` of another, left a produce gap of 1.4 s on partitions that
 it followed; on the busy machine at 25,000 messages/s that gap was 627 ms, against a goal of 500. A topic was created 916 ms
 after the active controller's disk stalled. No broker exceeded 1,650 MiB of anonymous memory.
@@ -40,7 +40,7 @@ On the busy machine at 20,000 messages/s, with no violation and no failed send:
 Those handovers gain nothing, because the target's disk is just as slow and is only reported later. A replay with 4 KiB fetches
 ran at 36 MiB/s with a tail p99 of 72 ms, against 28 ms outside it (10,000 messages/s); Kafka was not run beside it.
 
-## What changed
+## First changes
 
 **Return of leadership.** 100 leaderships at once on a JVM that had just restarted gave seconds with a p99 of 387 to 561 ms
 and a maximum of 754 ms (busy, 25,000 messages/s). The batches now start at one partition and grow. There is no
@@ -66,16 +66,83 @@ locked in memory, the maximum in three runs was 126 to 153 ms (busy, 3,000 messa
 fault that appeared once in three. The periodic read that replaces a refused `mlock` is unmeasured. The Zstandard
 library is unlinked as it is loaded and is not locked.
 
+**Uncommon traps.** `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` gave the last two columns of the first table, at 42 against
+40 µs of CPU per message. One pair of runs cannot separate that from noise.
+
+## Where a handover's time went
+
+A 5 s window allows 50 ms worth of records above the limit, so a partition's interruption must stay below about 90 ms. Temporary
+trace points in all processes, merged with the class loading and collector logs, showed four parts (busy machine):
+
+| Part | First handover, ms | Second, ms |
+|---|---|---|
+| Appends held: apply the image, drain, propose, commit, apply. The connection's other responses wait too | 65 to 75 | 25 to 45 |
+| The client retries its refused batches, one per round trip | about 50 | about 50 |
+| A batch overtakes its predecessor, gets `OUT_OF_ORDER_SEQUENCE_NUMBER` and waits for the client's backoff | 100 | not separated |
+| Latency keeps rising while no broker is late; the generator has just linked about 40 lambdas and classes | over 100 | none seen |
+
+The guess that the brokers' class loading dominates was wrong: it was about 20 ms, mostly in the controller's first decoding of a
+proposal. The overtaking happens because the Java producer sends a fresh batch to the new leader while an older one is still in flight to
+the old leader.
+
+Each row adds one change. Quiet machine, 75,000 messages/s, the first 5 s stall of a new cluster, led partitions, one figure per run:
+
+| Version | p99, ms | p99.9, ms | Maximum, ms |
+|---|---|---|---|
+| Before | 101, 69 | not recorded, 111 | not recorded, 171 |
+| Idempotent appends continue until the election | 89 (the host was contended), 58 | 140, 138 | 180, 164 |
+| Handovers start in steps of 1, 4, 20 and the rest (`HandoverPacer`) | 43 | 92 | 157 |
+| A new leader holds an early batch for 20 ms (`EarlyAppends`) | 40, 32, 32 | 57, 104, 78 | 75, 159, 156 |
+
+On six brokers the three changes together took p99 from 128 to 27 ms. The runs are few, and only the whole step is clearly above the noise.
+
+- Only a batch without a producer ID needs the drain, since the next leader deduplicates the others. Those still wait.
+- The steps let clients and brokers pay their first-use costs while one partition is affected. They delay the last handover by 300 ms.
+  Ordering by traffic was not tried.
+- Holding helps only if one batch is missing: the held request blocks the response that the client needs for its next retry. A maximum
+  near 150 ms is a backoff that still happened.
+- Not built: a leader that keeps leading without its disk. It would avoid the handover, but an ISR member would then lack committed data.
+
+## Catch-up and the return of leadership
+
+p99 in ms of led partitions in the recovery window, on the same rig:
+
+| Version | After a 5 s stall | After `kill -9` |
+|---|---|---|
+| Unpaced | 67; 259 on a contended host | 75 on that host |
+| An eighth of the follower's loop time (`CatchUpPacer`), and a leadership ramp of half the slope | 41, 32 | 31 |
+| A sixteenth | 42 | 31, in 12.7 instead of 9.3 s |
+| An eighth, with the C2 compiler thread at nice 10 | 114 | 28 |
+| An eighth, with a slow start of cold reads and of the pacer | 47 | |
+
+A sixteenth gains nothing and leaves less margin over the live rate. What remains is the first second of a catch-up. Per-thread CPU
+samples of a leader in that second showed its two cores full: 40 to 60% of a core in the read threads, whose code was not yet compiled,
+and 50 to 80% in the compilers, while each shard fell from 57 to 35%.
+
+- **A lower compiler priority failed** and was removed; commit `bdfbf3f` has it. C2 still got 40 to 65% of a core, probably because the
+  kernel does not treat its core as idle when it wakes a shard. `SCHED_IDLE` would change that, but a saturated broker would then never
+  compile, so it was not tried.
+- **The slow start** spreads the read threads' first-use cost. Its gain is not established: the worst second was 84 ms with it, and 60 to
+  203 ms without. It delays a replay by about a second, and a burst of cold timestamp lookups runs at 64 MB/s.
+- Classes are now also verified in the background after start-up, and Kafka's codec classes for the frequent requests are included. This
+  was not measured alone. An ahead-of-time cache was not tried, because it needs a training run on the user's JDK.
+
+## A paused follower
+
+The gap of about 650 ms was two timeouts in series. Busy partitions removed the follower after 300 ms; the producers' next requests
+then reached partitions that had been idle, and those started their own timeout. Lag now includes the time for which the whole session
+has been silent. The gap fell from 647 to 303 and 299 ms. Removing the follower from idle partitions too would cost a metadata
+change for each, so a partition still reacts only at its next append.
+
 ## Open leads
 
-- `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` gave the last two columns above, at 42 against 40 µs of CPU per
-  message. The guess is that a failure path deoptimizes the event loop's hot methods. One pair of runs cannot separate that from noise.
-- Catch-up is paced only by the follower's disk and memory. Its first seconds had a p99 of 100 to 500 ms, probably because
-  it shares event loops with live partitions. A limit on its share of loop time is untried.
-- A restarted broker's event loop was 372 and 474 ms late, half a second after it began serving. The likely cause is the
-  first client request, which loads every request and response class of Kafka's codec.
-- A leader hint spares the Java producer its 100 ms backoff, but the client then has only one retried batch per partition in
-  flight. The consumer validates its position with another round trip. One handover of all a broker's leaderships cost
-  80 to 330 ms at the maximum.
+- One pause on six brokers left a gap of 1,204 ms on partitions that the paused broker followed or did not hold. It ended near the resume and
+  affected roughly a fifth of the traffic, which suggests one broker's connections waiting behind one append after the fencing. Four more pauses did not repeat it.
+- The same run had three episodes of 311 to 1,196 ms without a fault. Commit times were not logged.
+- Replay on the rig is not reliably within the limit: see [the figures](../docs/performance.md#cold-replay). `IoScheduler` tolerates commits
+  below 30 ms and slow ones for 2% of the time, which assumes that replication hides one disk. The rig's disks are one device.
+- The replay consumer shares the generator's JVM. On 16 busy cores its first two seconds had a p99 of 153 and 169 ms, while no broker was
+  late and no commit was slow.
+- After a crash, the sockets closed about 250 ms after the signal, probably because the kernel first unmaps the process's memory.
 - When a group's coordinator moves, the next `commitAsync` fails once with `RetriableCommitFailedException`, because the
   client does not retry it. Avoiding that needs the old coordinator to forward commits. Stalls of up to 2 s move nothing.
