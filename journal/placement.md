@@ -45,3 +45,17 @@ replica *counts* were exact, so no test had noticed.
 | The same start, then strictly around the ring | 1, except in a topic's last, partial round |
 
 The last is the product's. Only the order of a topic's partitions changes, so the counts stay balanced.
+
+## Width
+
+Four widths ran once each on 60 brokers; the table is in [docs/fleet.md](../docs/fleet.md#placement-width).
+
+- All-to-all placement sent 45% more packets than width 6 and had 2.5 times its p99. Width 12 lay between them. It also balanced
+  the traffic worse: its busiest broker sent 26 MB/s against 19. We did not look into that.
+- Wider placement rebuilds faster at first, because more leaders send at once, but the follower's own pacing soon limits it.
+- With one broker down, no width showed a higher peak load or p99. At 300,000 messages/s the neighbours have room for it.
+- Width 4 had the lowest p99, 103 ms against 131. Healthy periods at width 6 ranged from 105 to 190 ms across runs, so one run
+  does not establish that gain, and it left the most replicas to rebuild.
+
+The default stays 6. A failed broker's leaderships then add a sixth to each neighbour's instead of a quarter, and that was
+measured at 1.5 M messages/s only for width 6. Width 4 is worth trying where packets cost as much as here.
