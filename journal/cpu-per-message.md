@@ -50,7 +50,7 @@ each Produce request travels almost alone.
 
 ## The disk is the limit
 
-Bulk traffic at 200,000/s kept a p99 near 17 ms for one whole run and collapsed after 9 and 12 s in two others. The first
+Bulk traffic at 200,000/s kept a p99 near 17 ms for one whole run and collapsed after 9 and 12 s in two others; two of the three final runs collapsed too. The first
 guess was the journal commits of shared WAL files. But three plain writers of synced 2 MiB blocks show the same step:
 
 | Writers | First 13 GB, MB/s | Afterwards, MB/s |
