@@ -141,6 +141,10 @@ change for each, so a partition still reacts only at its next append.
 - The same run had three episodes of 311 to 1,196 ms without a fault. Commit times were not logged.
 - Replay on the rig is not reliably within the limit: see [the figures](../docs/performance.md#cold-replay). `IoScheduler` tolerates commits
   below 30 ms and slow ones for 2% of the time, which assumes that replication hides one disk. The rig's disks are one device.
+- The guess that replay saturates the shared device was wrong on a second machine. With a log line per second, the mean commit rose
+  from 1.5 to 3 ms, none took 30 ms, and no read limit was set, while the tail's p99 went from about 30 to 50 ms. The brokers' cores
+  were 71 to 77% busy, the replay consumer's thread 99% and each tail consumer's 75%. Three cores per broker gave 21 and 40 ms. A
+  limit on cold reads by event loop delay is the next thing to try.
 - The replay consumer shares the generator's JVM. On 16 busy cores its first two seconds had a p99 of 153 and 169 ms, while no broker was
   late and no commit was slow.
 - After a crash, the sockets closed about 250 ms after the signal, probably because the kernel first unmaps the process's memory.

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -32,6 +33,7 @@ import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
@@ -86,7 +88,16 @@ final class TopicAdmin implements AutoCloseable {
 
     /** Creates a topic that does not exist, with the cluster's default replica count. */
     void createDefaultTopic(String name, int count) {
-        createAbsentTopic(new NewTopic(name, Optional.of(count), Optional.empty()));
+        NewTopic newTopic = new NewTopic(name, Optional.of(count), Optional.empty());
+        createAbsentTopic(newTopic);
+        // A producer's metadata request can auto-create the topic first, with the broker's partition count.
+        if (describeTopics(Set.of(name)).iterator().next().partitions().size() < count) {
+            runChange(
+                    "Adding partitions to topic " + name,
+                    InvalidPartitionsException.class,
+                    () -> admin.createPartitions(Map.of(name, NewPartitions.increaseTo(count)))
+                            .all());
+        }
     }
 
     private void createAbsentTopic(NewTopic newTopic) {
@@ -120,11 +131,16 @@ final class TopicAdmin implements AutoCloseable {
 
     /** Covers every topic, since the offsets topic needs its copies too. */
     boolean areAllReplicasInSync() {
-        Set<String> topics = runQuery(
-                "Listing topics",
+        // One query, so that a retry omits a topic that was deleted after the listing.
+        Map<String, TopicDescription> topics = runQuery(
+                "Describing all topics",
                 () -> admin.listTopics(new ListTopicsOptions().listInternal(true))
-                        .names());
-        return describeTopics(topics).stream()
+                        .names()
+                        .toCompletionStage()
+                        .thenCompose(names ->
+                                admin.describeTopics(names).allTopicNames().toCompletionStage())
+                        .toCompletableFuture());
+        return topics.values().stream()
                 .flatMap(description -> description.partitions().stream())
                 .allMatch(info -> info.leader() != null
                         && info.isr().size() == info.replicas().size());
