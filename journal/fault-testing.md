@@ -102,3 +102,24 @@ In each of these two passes, one further run could not start, because the genera
 during a partition. It now does.
 
 `EarlyAppends` rarely helped under these faults: 1,134 of the 1,174 batches that it held in the extended pass waited the full 20 ms.
+
+### Final pass
+
+Commit `3a73bd9` ran for 30.5 minutes under 232 process and disk faults, 13 partitions and 11 power losses: six of all nodes, one
+of all brokers, one of all controllers and three of one node. Brokers were wiped 4 times, rolled back 4 times and corrupted 8
+times; controllers were wiped twice and rolled back 4 times. Two more controller wipes were skipped, because the cluster was not healthy.
+
+| Check | Result |
+|---|---|
+| Java histories | 38 of 38 passed, with 22,542,726 acknowledged records |
+| Recreated topics | 2,921 generations served no old record |
+| P4 | At least 1,674 proposals with a stale epoch and 82 for deleted topics were refused |
+| librdkafka | **Failed P3:** 2 of 866,352 records were stored twice. None was lost or reordered |
+
+The segment shows one batch twice: with producer epoch 0 and sequence 477 in leader epoch 13, and with producer epoch 1 and
+sequence 0 in leader epoch 14, shortly after all four brokers had been killed. So librdkafka had raised its epoch and renumbered a
+batch that was already appended. It does that after `OUT_OF_ORDER_SEQUENCE_NUMBER` on any partition. That response is inferred,
+since the client logs it only at debug level. `SequenceGaps` spared only gaps behind a refusal that the same replica had seen,
+and not those behind a batch that another broker had refused or lost. Now every new gap is refused retriably once.
+
+The long run was not repeated after this fix. No pass lost a range on all replicas, so none exercised placeholders.

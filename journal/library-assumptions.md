@@ -23,7 +23,8 @@ Options for the expired producer:
   while an earlier one is being refused. It does not see a refusal before the replica exists. Overtaking remains possible if
   two connections each lose the first batch that way and then deliver the second.
 
-Making every gap retriable once would be simpler, but a real gap should get `OUT_OF_ORDER_SEQUENCE_NUMBER` at once.
+At first, any other gap got `OUT_OF_ORDER_SEQUENCE_NUMBER` at once. A [fault run](fault-testing.md#final-pass) then found duplicates,
+so every gap is now retriable once.
 
 No mismatch: the other Produce errors, and those of Fetch, ListOffsets and OffsetForLeaderEpoch, against both clients; those of
 FindCoordinator, JoinGroup, Heartbeat and the offset APIs against librdkafka. Other clients were not read.

@@ -133,7 +133,18 @@ class IdempotenceTest {
 
         assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
-        assertThat(sendAndWait(0, 3).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertSequenceErrorOnRetry(0, 3);
+    }
+
+    @Test
+    void gapAfterUnseenLossIsRetriable() {
+        sendAndWait(0, 0);
+        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendAndWait(0, 3).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+
+        for (int sequence = 1; sequence <= 3; sequence++) {
+            assertThat(sendAndWait(0, sequence).baseOffset).isEqualTo(sequence);
+        }
     }
 
     @Test
@@ -145,7 +156,7 @@ class IdempotenceTest {
         assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
         cluster.scheduler.runForMs(SequenceGaps.REFUSAL_TIMEOUT_MS);
-        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertSequenceErrorOnRetry(0, 2);
     }
 
     @Test
@@ -165,7 +176,7 @@ class IdempotenceTest {
     @Test
     void newProducerEpochStartsAtZeroAndFencesTheOldOne() {
         sendAndWait(0, 0);
-        assertThat(sendAndWait(1, 1).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertSequenceErrorOnRetry(1, 1);
         assertThat(sendAndWait(1, 0).baseOffset).isEqualTo(1);
         assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.INVALID_PRODUCER_EPOCH);
     }
@@ -173,6 +184,7 @@ class IdempotenceTest {
     @Test
     void refusalChangesNoStateAndReportsNoOffset() {
         sendAndWait(0, 0);
+        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         AppendResult gap = sendAndWait(0, 2);
         assertThat(gap.error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(gap.baseOffset).isEqualTo(-1);
@@ -205,6 +217,11 @@ class IdempotenceTest {
 
         cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(2));
         assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.NONE);
+    }
+
+    private void assertSequenceErrorOnRetry(int producerEpoch, int sequence) {
+        assertThat(sendAndWait(producerEpoch, sequence).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendAndWait(producerEpoch, sequence).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     private void appendFromNewProducers(long firstId, int count) {

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>This replica has refused an earlier batch of the producer.
- *   <li>The producer is unknown, and the batch may have overtaken its first one. Clients retry from their oldest
- *       unacknowledged batch. If the same batch returns with no earlier one, the producer has expired or the topic was
- *       recreated, and the batch is accepted.
+ *   <li>The gap is new, so its cause may be a loss or refusal that this replica did not see. Clients retry from their
+ *       oldest unacknowledged batch. If the same batch returns with no earlier one, a known producer gets the sequence
+ *       error. An unknown one has expired or the topic was recreated, and its batch is accepted.
  * </ul>
  */
 public final class SequenceGaps {
@@ -28,7 +28,7 @@ public final class SequenceGaps {
 
     private static final int MAX_TRACKED_PRODUCERS = 1_024;
 
-    private record Refusal(short producerEpoch, int baseSequence, long timeMs, boolean unknownProducer) {}
+    private record Refusal(short producerEpoch, int baseSequence, long timeMs, boolean causedByGap) {}
 
     /** The refused batch with the lowest sequence, by producer ID. */
     private final SequencedMap<Long, Refusal> refusals = new LinkedHashMap<>();
@@ -64,16 +64,16 @@ public final class SequenceGaps {
             CodeProbes.recordHit("replication.batch_after_refusal");
             return PartitionError.NOT_LEADER_OR_FOLLOWER;
         }
-        if (classification == ProducerHistory.OUT_OF_ORDER_SEQUENCE) {
-            return PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER;
-        }
+        boolean isKnownProducer = classification == ProducerHistory.OUT_OF_ORDER_SEQUENCE;
         Refusal refusal = findRefusal(source, index);
         if (refusal != null
-                && refusal.unknownProducer()
+                && refusal.causedByGap()
                 && refusal.baseSequence() == RecordBatches.getBaseSequence(source, index)) {
-            return PartitionError.NONE;
+            return isKnownProducer ? PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER : PartitionError.NONE;
         }
-        CodeProbes.recordHit("replication.unknown_producer");
+        if (!isKnownProducer) {
+            CodeProbes.recordHit("replication.unknown_producer");
+        }
         putRefusal(source, index, nowMs, true);
         return PartitionError.NOT_LEADER_OR_FOLLOWER;
     }
@@ -92,14 +92,14 @@ public final class SequenceGaps {
                 : null;
     }
 
-    private void putRefusal(ByteBuf source, int index, long nowMs, boolean unknownProducer) {
+    private void putRefusal(ByteBuf source, int index, long nowMs, boolean causedByGap) {
         refusals.putLast(
                 RecordBatches.getProducerId(source, index),
                 new Refusal(
                         RecordBatches.getProducerEpoch(source, index),
                         RecordBatches.getBaseSequence(source, index),
                         nowMs,
-                        unknownProducer));
+                        causedByGap));
         if (refusals.size() > MAX_TRACKED_PRODUCERS) {
             refusals.pollFirstEntry();
         }
