@@ -105,7 +105,7 @@ during a partition. It now does.
 
 ### Final pass
 
-Commit `3a73bd9` ran for 30.5 minutes under 232 process and disk faults, 13 partitions and 11 power losses: six of all nodes, one
+Commit `3a73bd9` ran for 30.5 minutes under 232 process and disk faults, 14 partitions and 11 power losses: six of all nodes, one
 of all brokers, one of all controllers and three of one node. Brokers were wiped 4 times, rolled back 4 times and corrupted 8
 times; controllers were wiped twice and rolled back 4 times. Two more controller wipes were skipped, because the cluster was not healthy.
 
@@ -122,4 +122,5 @@ batch that was already appended. It does that after `OUT_OF_ORDER_SEQUENCE_NUMBE
 since the client logs it only at debug level. `SequenceGaps` spared only gaps behind a refusal that the same replica had seen,
 and not those behind a batch that another broker had refused or lost. Now every new gap is refused retriably once.
 
-The long run was not repeated after this fix. No pass lost a range on all replicas, so none exercised placeholders.
+The long run was not repeated after this fix. A run of 110 s with process and disk faults passed, which is too short to confirm it.
+No pass lost a range on all replicas, so none exercised placeholders.
