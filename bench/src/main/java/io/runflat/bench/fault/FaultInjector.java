@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 final class FaultInjector {
     private final LocalCluster cluster;
     private final DiskFaults disks;
+    private final FileCorrupter corrupter;
     private final FaultContext context;
     private final Consumer<List<Integer>> nodeCheck;
     private final Map<Integer, Lock> nodeLocks = new ConcurrentHashMap<>();
@@ -26,6 +27,7 @@ final class FaultInjector {
         this.nodeCheck = nodeCheck;
         this.cluster = cluster;
         this.disks = disks;
+        this.corrupter = new FileCorrupter(cluster);
         this.context = context;
     }
 
@@ -87,6 +89,7 @@ final class FaultInjector {
                 beginDiskFault(fault);
             }
             case STALL, STALL_ALL, THROTTLE, IO_ERROR, FULL, COLD_CACHE -> beginDiskFault(fault);
+            case CORRUPT_WAL, CORRUPT_CHECKPOINT, CORRUPT_SEGMENTS -> corrupter.corruptFiles(fault);
         }
     }
 
@@ -110,6 +113,10 @@ final class FaultInjector {
                 cluster.startNodes(nodeIds);
             }
             case STALL, STALL_ALL, THROTTLE, FULL, COLD_CACHE -> endDiskFault(fault);
+            case CORRUPT_WAL, CORRUPT_CHECKPOINT, CORRUPT_SEGMENTS -> {
+                cluster.killNodes(nodeIds);
+                cluster.startNodes(nodeIds);
+            }
         }
     }
 

@@ -22,7 +22,13 @@ public enum FaultKind {
     FULL(true),
     POWER_LOSS(true),
     /** Evicts the node's files from the page cache, once. */
-    COLD_CACHE(true);
+    COLD_CACHE(true),
+    /** Overwrites a range in each WAL or Raft log file, lets the node run on for the fault's length, and restarts it. */
+    CORRUPT_WAL(false),
+    /** Like {@link #CORRUPT_WAL}, for a broker's checkpoint or a controller's snapshot. */
+    CORRUPT_CHECKPOINT(false),
+    /** Like {@link #CORRUPT_WAL}, for the segment files of some partitions, which may also be truncated or deleted. */
+    CORRUPT_SEGMENTS(false);
 
     private final boolean needsDiskSupport;
 
@@ -40,6 +46,10 @@ public enum FaultKind {
 
     public String getName() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    boolean isCorruption() {
+        return this == CORRUPT_WAL || this == CORRUPT_CHECKPOINT || this == CORRUPT_SEGMENTS;
     }
 
     boolean isAvailable(DiskFaults disks) {

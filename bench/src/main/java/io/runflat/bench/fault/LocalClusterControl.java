@@ -135,7 +135,7 @@ public final class LocalClusterControl implements ClusterControl {
         }
         List<FaultKind> kinds = kindNames.isEmpty()
                 ? Arrays.stream(FaultKind.values())
-                        .filter(kind -> kind.isAvailable(disks))
+                        .filter(kind -> kind.isAvailable(disks) && !kind.isCorruption())
                         .toList()
                 : kindNames.stream().map(this::resolveKind).toList();
         return new RandomFaults(

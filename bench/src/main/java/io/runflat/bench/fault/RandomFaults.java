@@ -41,7 +41,8 @@ final class RandomFaults {
                     Stream.concat(controllerIds.stream(), brokerIds.stream()).toList();
             return new Fault(kind.getName() + " node all", kind, nodeIds, length, 0);
         }
-        int nodeId = drawElement(random.nextDouble() < CONTROLLER_PROBABILITY ? controllerIds : brokerIds);
+        boolean affectsController = random.nextDouble() < CONTROLLER_PROBABILITY && kind != FaultKind.CORRUPT_SEGMENTS;
+        int nodeId = drawElement(affectsController ? controllerIds : brokerIds);
         return new Fault(kind.getName() + " node " + nodeId, kind, List.of(nodeId), length, throttledBytesPerSecond);
     }
 
