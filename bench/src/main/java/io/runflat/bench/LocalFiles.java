@@ -122,6 +122,12 @@ public final class LocalFiles {
         }
     }
 
+    /** Replaces {@code target} with {@code source}. It copies, because the two may be on different file systems. */
+    public static void moveTree(Path source, Path target) {
+        copyTree(source, target);
+        deleteTree(source);
+    }
+
     /** Lists parents before their children. Entries that are deleted meanwhile are skipped. */
     public static List<Path> listTree(Path root) {
         List<Path> paths = new ArrayList<>();

@@ -202,13 +202,13 @@ public final class LocalCluster implements AutoCloseable {
         LocalFiles.copyTree(getNode(nodeId).getDataDirectory(), getSavedDisk(nodeId));
     }
 
-    /** Replaces the data directory of a stopped node with the copy from {@link #saveDisk}. */
+    /** Replaces the data directory of a stopped node with the copy from {@link #saveDisk}, which is moved. */
     public void restoreDisk(int nodeId) {
         checkIsStopped(nodeId);
         if (!getSavedDisk(nodeId).toFile().isDirectory()) {
             throw new BenchException("Node " + nodeId + " has no saved disk");
         }
-        LocalFiles.copyTree(getSavedDisk(nodeId), getNode(nodeId).getDataDirectory());
+        LocalFiles.moveTree(getSavedDisk(nodeId), getNode(nodeId).getDataDirectory());
     }
 
     /** Replaces the node's fault control file, for example with {@code Map.of("disk", "stall-writes")}. */

@@ -145,6 +145,7 @@ class LocalClusterTest {
             cluster.restoreDisk(1);
             assertThat(data.resolve("first")).hasContent("old");
             assertThat(data.resolve("second")).doesNotExist();
+            assertThatThrownBy(() -> cluster.restoreDisk(1)).hasMessageContaining("has no saved disk");
             cluster.wipeDisk(1);
             assertThat(data).doesNotExist();
         }
