@@ -9,7 +9,6 @@ import io.runflat.bench.cluster.RunflatLauncher;
 import io.runflat.bench.load.GeneratorHeap;
 import io.runflat.bench.report.ReportPrinter;
 import io.runflat.bench.rig.Cleanup;
-import io.runflat.bench.rig.CpuPlan;
 import java.nio.file.Path;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
@@ -43,7 +42,7 @@ public final class OperationComparison {
     private void runSystem(String system, NodeLauncher launcher) {
         try (Cleanup cleanup = new Cleanup(printer::printLine)) {
             Path directory = cleanup.acquireResource(
-                    () -> LocalFiles.createTemporaryDirectory(options.parentDirectory, "runflat-"),
+                    () -> LocalFiles.createTemporaryDirectory(options.nodes.getParentDirectory(), "runflat-"),
                     LocalFiles::deleteTree);
             ClusterOptions clusterOptions = new ClusterOptions(directory)
                     .setLauncher(launcher)
@@ -52,13 +51,12 @@ public final class OperationComparison {
                     .setBrokerMemoryBytes(BROKER_MEMORY_BYTES)
                     .setProperty("group.initial.rebalance.delay.ms", "0");
             if (launcher instanceof RunflatLauncher) {
-                options.nodeProperties.forEach(clusterOptions::setProperty);
+                options.nodes.applyProperties(clusterOptions);
             }
             LocalCluster cluster =
                     cleanup.acquireResource(() -> LocalCluster.openCluster(clusterOptions), LocalCluster::close);
             TlsListeners tls = TlsListeners.addListeners(cluster, clusterOptions);
-            options.cpuList.ifPresent(
-                    cpuList -> CpuPlan.pinProcesses(cpuList, options.coresPerBroker, cluster, clusterOptions, cleanup));
+            options.nodes.pinProcesses(cluster, clusterOptions, cleanup);
             cluster.startAllNodes();
             operations.forEach((name, operation) -> {
                 if (operation.needsWarmUp()) {

@@ -13,11 +13,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Divides a CPU list: the brokers in order, then one shared CPU per controller, and the rest for the generator. */
-public record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int controllerCount) {
+record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int controllerCount) {
     private static final Pattern RANGE = Pattern.compile("(\\d{1,5})(?:-(\\d{1,5}))?");
     private static final String ALLOWED_CPUS_KEY = "Cpus_allowed_list:";
 
-    public CpuPlan {
+    CpuPlan {
         long requiredCount = (long) brokerCount * coresPerBroker + controllerCount + 1;
         if (cpus.size() < requiredCount) {
             throw new BenchException("--cpus has " + cpus.size() + " CPUs, but " + brokerCount + " brokers of "
@@ -27,7 +27,7 @@ public record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, i
     }
 
     /** Pins the nodes from their next start, and this process until {@code cleanup} closes. */
-    public static void pinProcesses(
+    static void pinProcesses(
             String cpuList, int coresPerBroker, LocalCluster cluster, ClusterOptions options, Cleanup cleanup) {
         List<Integer> brokerIds = cluster.getBrokerIds();
         List<Integer> controllerIds = cluster.getControllerIds();

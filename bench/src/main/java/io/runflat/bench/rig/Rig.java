@@ -49,7 +49,7 @@ public final class Rig {
     public static RunReport runScenario(
             RigOptions options, NodeLauncher launcher, Scenario scenario, ReportPrinter printer) {
         scenario.getLoad().validateOptions();
-        Units.checkRange("--broker-cores", options.coresPerBroker, 1, 1024);
+        options.nodes.validateOptions();
         Units.checkRange("--broker-memory", options.brokerMemoryBytes, Units.GIB / 2, 4096 * Units.GIB);
         if (options.hasLoopDisks && !SystemCommands.runCommand("id", "-u").equals("0")) {
             throw new BenchException("Loop-mounted disks need root");
@@ -61,13 +61,13 @@ public final class Rig {
 
     private RunReport runWithLauncher(NodeLauncher launcher) {
         Path directory = cleanup.acquireResource(
-                () -> LocalFiles.createTemporaryDirectory(options.parentDirectory, "runflat-"), this::releaseDirectory);
+                () -> LocalFiles.createTemporaryDirectory(options.nodes.getParentDirectory(), "runflat-"),
+                this::releaseDirectory);
         ClusterOptions clusterOptions = createClusterOptions(directory, launcher);
         LocalCluster cluster = LocalCluster.openCluster(clusterOptions);
         DiskFaults disks = options.hasLoopDisks ? loopDisks : new InjectedDiskFaults(cluster);
         LocalClusterControl control = new LocalClusterControl(cluster, disks, load, scenario.getFaults());
-        options.cpuList.ifPresent(
-                cpuList -> CpuPlan.pinProcesses(cpuList, options.coresPerBroker, cluster, clusterOptions, cleanup));
+        options.nodes.pinProcesses(cluster, clusterOptions, cleanup);
         if (options.hasLoopDisks) {
             isolateNodes(cluster, clusterOptions);
         }
@@ -115,7 +115,7 @@ public final class Rig {
             if (options.hasSharedDisks) {
                 clusterOptions.setLauncher(new SharedDiskLauncher(runflat));
             }
-            options.nodeProperties.forEach(clusterOptions::setProperty);
+            options.nodes.applyProperties(clusterOptions);
             options.jvmOptions.forEach(option -> clusterOptions.addJvmOption(_ -> true, option));
         }
         return clusterOptions;
@@ -129,7 +129,7 @@ public final class Rig {
         long freeBytes = cluster.getDirectory().toFile().getUsableSpace();
         if (requiredBytes > freeBytes) {
             throw new BenchException("The disk images need " + requiredBytes / Units.MIB + " MiB, but "
-                    + options.parentDirectory + " has " + freeBytes / Units.MIB
+                    + options.nodes.getParentDirectory() + " has " + freeBytes / Units.MIB
                     + " MiB free. Shorten the run, or set --disk-size and a retention");
         }
         if (ControlGroup.findOwnGroup("memory").isEmpty()) {

@@ -4,10 +4,9 @@ import io.runflat.bench.Units;
 import io.runflat.bench.Units.SizeConverter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that define the temporary cluster of a run. */
@@ -18,11 +17,8 @@ public final class RigOptions {
     @Option(names = "--controllers", paramLabel = "N", description = "Controller count (default: ${DEFAULT-VALUE}).")
     int controllerCount = 3;
 
-    @Option(
-            names = "--dir",
-            paramLabel = "D",
-            description = "Where to create the cluster's temporary directory (default: ${DEFAULT-VALUE}).")
-    Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    @Mixin
+    NodeOptions nodes = new NodeOptions();
 
     @Option(names = "--base-port", paramLabel = "P", description = "The cluster's first port (default: free ports).")
     int basePort;
@@ -32,23 +28,8 @@ public final class RigOptions {
             description = "Keep the nodes' logs and data, except loop disks. A failed run always keeps them.")
     boolean keepsFiles;
 
-    @Option(names = "--node-property", paramLabel = "KEY=VALUE", description = "Extra property for every Runflat node.")
-    Map<String, String> nodeProperties = new LinkedHashMap<>();
-
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "Extra JVM option for every Runflat node.")
     List<String> jvmOptions = new ArrayList<>();
-
-    @Option(
-            names = "--cpus",
-            paramLabel = "LIST",
-            description = "Pin brokers, then controllers, then the generator to these CPUs, such as 0-15.")
-    Optional<String> cpuList = Optional.empty();
-
-    @Option(
-            names = "--broker-cores",
-            paramLabel = "N",
-            description = "CPUs of each pinned broker (default: ${DEFAULT-VALUE}).")
-    int coresPerBroker = 2;
 
     @Option(
             names = "--loop-disks",
@@ -77,11 +58,11 @@ public final class RigOptions {
     /** Turns on what a comparison needs: loop disks, and pinning to all allowed CPUs unless a list was given. */
     public void enableIsolation() {
         hasLoopDisks = true;
-        cpuList = cpuList.or(() -> Optional.of(CpuPlan.readAllowedCpuList()));
+        nodes.cpuList = nodes.cpuList.or(() -> Optional.of(CpuPlan.readAllowedCpuList()));
     }
 
     public void setParentDirectory(Path parentDirectory) {
-        this.parentDirectory = parentDirectory;
+        nodes.parentDirectory = parentDirectory;
     }
 
     public void addJvmOption(String option) {
@@ -93,7 +74,7 @@ public final class RigOptions {
     }
 
     public String describeRig() {
-        return brokerCount + " brokers of " + coresPerBroker + " cores and " + brokerMemoryBytes / Units.MIB + " MiB, "
-                + controllerCount + " controllers, CPUs " + cpuList.orElse("not pinned");
+        return brokerCount + " brokers of " + nodes.coresPerBroker + " cores and " + brokerMemoryBytes / Units.MIB
+                + " MiB, " + controllerCount + " controllers, CPUs " + nodes.cpuList.orElse("not pinned");
     }
 }
