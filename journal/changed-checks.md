@@ -34,3 +34,13 @@ below was therefore compared with its previous version by a model that had not w
 All 42 mutations were then run again, and a test failed for each. The simulator missed `leader-marker` and
 `heartbeat-broker-epoch` in 2,000 seeds, although it had once found both within 300. That looked like a loss of sensitivity, but
 at commit 733412d they failed only 0 and 1 of 2,000 seeds.
+
+## Third review, from commit a18f939
+
+| Change | Verdict |
+|---|---|
+| The churn adds partitions to a topic that has too few | **Weakened.** It also did so after its own creation had succeeded, which would hide a broker that creates too few. It now adds them only after `TOPIC_ALREADY_EXISTS`, and so no longer trusts a description that may be stale |
+| The in-sync check lists the topics again with each retry | As strict: the condition and the timeout are the same, and a topic that vanished before the listing was never covered |
+| `IdempotenceTest`: a sequence gap is retriable once | As strict: each case names both exact errors, in order |
+| The bench retries the creation of a topic with a random name | As strict: only retriable errors are retried, before the measurement and within its timeout |
+| `LogReconciliationTest`, 1,500 to 15,000 records | Stricter: the same assertions on a longer catch-up |

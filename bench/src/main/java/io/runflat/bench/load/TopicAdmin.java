@@ -88,10 +88,8 @@ final class TopicAdmin implements AutoCloseable {
 
     /** Creates a topic that does not exist, with the cluster's default replica count. */
     void createDefaultTopic(String name, int count) {
-        NewTopic newTopic = new NewTopic(name, Optional.of(count), Optional.empty());
-        createAbsentTopic(newTopic);
         // A producer's metadata request can auto-create the topic first, with the broker's partition count.
-        if (describeTopics(Set.of(name)).iterator().next().partitions().size() < count) {
+        if (!createAbsentTopic(new NewTopic(name, Optional.of(count), Optional.empty()))) {
             runChange(
                     "Adding partitions to topic " + name,
                     InvalidPartitionsException.class,
@@ -100,8 +98,9 @@ final class TopicAdmin implements AutoCloseable {
         }
     }
 
-    private void createAbsentTopic(NewTopic newTopic) {
-        runChange(
+    /** Returns false if the topic already existed, possibly through an earlier attempt. */
+    private boolean createAbsentTopic(NewTopic newTopic) {
+        return runChange(
                 "Creating topic " + newTopic.name(),
                 TopicExistsException.class,
                 () -> admin.createTopics(List.of(newTopic)).all());
@@ -208,17 +207,18 @@ final class TopicAdmin implements AutoCloseable {
                 .values();
     }
 
-    /** An attempt whose response was lost may have been applied; the next one then fails with {@code repeatError}. */
-    private void runChange(
+    /** Returns false after {@code repeatError}, which follows an applied attempt whose response was lost. */
+    private boolean runChange(
             String description, Class<? extends Exception> repeatError, Supplier<KafkaFuture<Void>> change) {
-        runQuery(
+        return runQuery(
                 description,
                 () -> change.get()
                         .toCompletionStage()
                         .toCompletableFuture()
+                        .thenApply(_ -> true)
                         .exceptionallyCompose(error ->
                                 repeatError.isInstance(error instanceof CompletionException ? error.getCause() : error)
-                                        ? CompletableFuture.completedFuture(null)
+                                        ? CompletableFuture.completedFuture(false)
                                         : CompletableFuture.failedFuture(error)));
     }
 
