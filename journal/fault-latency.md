@@ -134,11 +134,14 @@ then reached partitions that had been idle, and those started their own timeout.
 has been silent. The gap fell from 647 to 303 and 299 ms. Removing the follower from idle partitions too would cost a metadata
 change for each, so a partition still reacts only at its next append.
 
+## A pause during the return of leadership
+
+One pause in a long run on six brokers left a gap of 1,204 ms, also on partitions that the paused broker did not hold. It ended near
+the resume.
+
 ## Open leads
 
-- One pause on six brokers left a gap of 1,204 ms on partitions that the paused broker followed or did not hold. It ended near the resume and
-  affected roughly a fifth of the traffic, which suggests one broker's connections waiting behind one append after the fencing. Four more pauses did not repeat it.
-- The same run had three episodes of 311 to 1,196 ms without a fault. Commit times were not logged.
+- That long run had three episodes of 311 to 1,196 ms without a fault. Commit times were not logged.
 - Replay on the rig is not reliably within the limit: see [the figures](../docs/performance.md#cold-replay). `IoScheduler` tolerates commits
   below 30 ms and slow ones for 2% of the time, which assumes that replication hides one disk. The rig's disks are one device.
 - The guess that replay saturates the shared device was wrong on a second machine. With a log line per second, the mean commit rose

@@ -159,7 +159,7 @@ final class ActiveController {
         brokers.advanceTime(elapsedMs);
         partitions.advanceTime(elapsedMs);
         recoveries.advanceTime(elapsedMs);
-        preferredElections.advanceTime(elapsedMs);
+        preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());
         tombstones.advanceTime(elapsedMs);
         deferredRequests.advanceTime(elapsedMs);
         responses.advanceTime(elapsedMs);

@@ -191,6 +191,38 @@ class FencingTest {
     }
 
     @Test
+    void defersReturnOfLeadershipUntilPausedBrokerResumes() {
+        pauseFollowerBeforeReturnOfLeadership();
+        cluster.scheduler.runForMs(10_000);
+        assertThat(getPartition().leader()).isEqualTo(2);
+
+        cluster.getBroker(3).process.resume();
+        cluster.waitUntil(() -> getPartition().leader() == 1, 2_000);
+    }
+
+    @Test
+    void defersReturnOfLeadershipForAtMostTheRequestTimeoutOfClients() {
+        pauseFollowerBeforeReturnOfLeadership();
+        cluster.scheduler.runForMs(29_000);
+        assertThat(getPartition().leader()).isEqualTo(2);
+        cluster.waitUntil(() -> getPartition().leader() == 1, 2_000);
+    }
+
+    @Test
+    void returnsLeadershipWhileAnotherBrokerIsKnownToHaveCrashed() {
+        cluster.restartBroker(1);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        cluster.crashBroker(3);
+        cluster.waitUntil(() -> getPartition().leader() == 1, 3_500);
+    }
+
+    private void pauseFollowerBeforeReturnOfLeadership() {
+        cluster.restartBroker(1);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        cluster.getBroker(3).process.pause();
+    }
+
+    @Test
     void answersPreferredElectionAfterTheHandover() {
         cluster.restartBroker(1);
         ElectLeadersRequest request = new ElectLeadersRequest(

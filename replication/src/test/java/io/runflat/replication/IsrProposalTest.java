@@ -203,6 +203,23 @@ class IsrProposalTest {
     }
 
     @Test
+    void doesNotWaitForSubscriptionOfFollowerWhoseSessionIsSilent() {
+        follower.process.pause();
+        cluster.scheduler.runForMs(1_000);
+
+        cluster.electLeader(1, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(30);
+        assertThat(cluster.proposals).extracting(Proposal::isr).containsExactly(List.of(1, 2));
+    }
+
+    @Test
+    void waitsForSubscriptionOfResponsiveFollowerThatAppliesTheElectionLate() {
+        cluster.electLeader(1, List.of(1, 2, 3), 1, 2);
+        cluster.scheduler.runForMs(900);
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
     void resumesAppendsWhenHandoverDoesNotComplete() {
         cluster.handoverTarget = 2;
         cluster.publishImage();

@@ -65,6 +65,11 @@ public final class BrokerControl {
         return getSession(brokerId).getLiveMs();
     }
 
+    /** See {@link BrokerSession#isUnresponsive}. */
+    public boolean hasUnresponsiveBroker() {
+        return sessions.values().stream().anyMatch(BrokerSession::isUnresponsive);
+    }
+
     /** Called after the broker's registration was written. */
     void startSession(int brokerId) {
         prober.cancelProbe(brokerId);

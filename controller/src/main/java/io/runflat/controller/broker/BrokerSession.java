@@ -13,7 +13,16 @@ public final class BrokerSession {
     /** Halves the remembered gap in about 14 heartbeats. */
     private static final double PEAK_GAP_DECAY = 0.95;
 
+    /** One and a half heartbeat intervals. */
+    private static final long UNRESPONSIVE_SILENCE_MS = 300;
+
+    /** The default {@code request.timeout.ms} of the Java producer. */
+    private static final long CLIENT_REQUEST_TIMEOUT_MS = 30_000;
+
     private final Map<DirectoryId, Long> durableSequences = new HashMap<>();
+    /** Whether the broker was already fenced when this controller became active, and has been silent since. */
+    private boolean absent;
+
     private boolean expired;
     private boolean processEnded;
     private long silenceMs;
@@ -24,6 +33,7 @@ public final class BrokerSession {
 
     BrokerSession(boolean expired, long requiredVersion) {
         this.expired = expired;
+        this.absent = expired;
         this.requiredVersion = requiredVersion;
     }
 
@@ -31,6 +41,7 @@ public final class BrokerSession {
         peakGapMs = Math.max(expired ? 0 : silenceMs, (long) (peakGapMs * PEAK_GAP_DECAY));
         silenceMs = 0;
         expired = false;
+        absent = false;
         processEnded = false;
         appliedVersion = Math.max(appliedVersion, status.appliedVersion());
         for (DirectoryStatus directory : status.directories()) {
@@ -58,6 +69,14 @@ public final class BrokerSession {
     /** Returns whether a probe has shown that the broker is not merely unreachable. */
     public boolean hasProcessEnded() {
         return processEnded;
+    }
+
+    /** Returns whether the broker is silent although its sockets may be open, so that clients may still wait for it. */
+    boolean isUnresponsive() {
+        return !absent
+                && !processEnded
+                && silenceMs >= UNRESPONSIVE_SILENCE_MS
+                && silenceMs < CLIENT_REQUEST_TIMEOUT_MS;
     }
 
     long getSilenceMs() {

@@ -52,9 +52,14 @@ public final class PreferredElections {
         this.partitions = partitions;
     }
 
-    public void advanceTime(long elapsedMs) {
+    /**
+     * Starts no batch while a broker is unresponsive. A handover makes a producer refresh its metadata, from which it also
+     * learns that broker's successors. The Java producer then sends them batches whose predecessors are still in flight,
+     * and after their refusal it sends nothing at all to those successors until the predecessors complete.
+     */
+    public void advanceTime(long elapsedMs, boolean hasUnresponsiveBroker) {
         batchAgeMs += elapsedMs;
-        if (automatic && batchAgeMs >= batchIntervalMs) {
+        if (automatic && !hasUnresponsiveBroker && batchAgeMs >= batchIntervalMs) {
             batchAgeMs = 0;
             startBatch();
         }

@@ -1,6 +1,7 @@
 package io.runflat.replication.leader;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.SessionKind;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's end of one follower connection. It coalesces the streams that have changed into one message.
@@ -45,6 +47,9 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private final Map<Long, Subscription> deferredSubscriptions = new LinkedHashMap<>();
 
     private final ArrayDeque<OutboundStream> sendQueue = new ArrayDeque<>();
+
+    /** The latest subscription, which identifies the follower. */
+    private @Nullable Subscription lastSubscription;
 
     private long creditBytes;
 
@@ -76,6 +81,12 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
 
     SessionKind getKind() {
         return kind;
+    }
+
+    boolean belongsTo(BrokerInfo broker) {
+        return lastSubscription != null
+                && lastSubscription.brokerId() == broker.id()
+                && lastSubscription.brokerEpoch() == broker.epoch();
     }
 
     /** Grows with the acknowledgment delay, so that overload does not make ISRs flap. */
@@ -215,6 +226,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
 
     @Override
     public void onSubscribe(Subscription subscription) {
+        lastSubscription = subscription;
         onUnsubscribe(subscription.streamId());
         if (!openStream(subscription)) {
             deferredSubscriptions.put(subscription.streamId(), subscription);

@@ -1,6 +1,7 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Connection;
@@ -35,6 +36,18 @@ public final class FollowerSessions {
     @Nullable
     Leader findLeader(PartitionId partitionId) {
         return leaderLookup.apply(partitionId);
+    }
+
+    /** Returns the broker's newest live session, since an older one may be half-open. */
+    @Nullable
+    FollowerSession findLiveSession(int brokerId) {
+        BrokerInfo broker = shard.findBroker(brokerId);
+        for (FollowerSession session : sessions.reversed()) {
+            if (broker != null && session.getKind() == SessionKind.LIVE && session.belongsTo(broker)) {
+                return session;
+            }
+        }
+        return null;
     }
 
     void removeSession(FollowerSession session) {

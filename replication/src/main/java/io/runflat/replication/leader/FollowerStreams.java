@@ -17,8 +17,10 @@ final class FollowerStreams {
     private final ReplicaState replica;
     private final PartitionLog log;
     private final ReplicaSet replicaSet;
+    private final FollowerSessions sessions;
 
-    FollowerStreams(Leader leader, ReplicaState replica, ReplicaSet replicaSet) {
+    FollowerStreams(Leader leader, ReplicaState replica, ReplicaSet replicaSet, FollowerSessions sessions) {
+        this.sessions = sessions;
         this.leader = leader;
         this.replica = replica;
         this.log = replica.getLog();
@@ -108,9 +110,7 @@ final class FollowerStreams {
                 busy = true;
             }
             if (follower.isRequired()) {
-                long silenceMs = stream == null ? 0 : stream.getSession().getSilenceMs();
-                follower.lag.updateStatus(
-                        nowMs, follower.receivedOffset, log.getEndOffset(), silenceMs, getLagTimeoutMs(follower));
+                updateLag(follower, nowMs);
                 busy |= follower.receivedOffset < log.getEndOffset() || follower.streamLost;
             } else {
                 busy |= stream != null && !follower.lag.isReadmissionDue(nowMs);
@@ -131,10 +131,24 @@ final class FollowerStreams {
         return replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
     }
 
-    private static long getLagTimeoutMs(ReplicaProgress follower) {
-        if (follower.stream != null) {
-            return follower.stream.getSession().getLagTimeoutMs();
+    private void updateLag(ReplicaProgress follower, long nowMs) {
+        FollowerSession session = follower.stream != null ? follower.stream.getSession() : findSilentSession(follower);
+        long silenceMs = 0;
+        long timeoutMs =
+                follower.subscription == null ? LagDetector.SUBSCRIPTION_TIMEOUT_MS : LagDetector.BASE_TIMEOUT_MS;
+        if (session != null) {
+            silenceMs = session.getSilenceMs();
+            timeoutMs = session.getLagTimeoutMs();
         }
-        return follower.subscription == null ? LagDetector.SUBSCRIPTION_TIMEOUT_MS : LagDetector.BASE_TIMEOUT_MS;
+        follower.lag.updateStatus(nowMs, follower.receivedOffset, log.getEndOffset(), silenceMs, timeoutMs);
+    }
+
+    /** A follower that has timed out on the session of other partitions gets no further time to subscribe to this one. */
+    private @Nullable FollowerSession findSilentSession(ReplicaProgress follower) {
+        if (follower.receivedOffset == log.getEndOffset()) {
+            return null;
+        }
+        FollowerSession session = sessions.findLiveSession(follower.brokerId);
+        return session != null && session.getSilenceMs() > session.getLagTimeoutMs() ? session : null;
     }
 }

@@ -49,14 +49,14 @@ public final class Leader {
     private boolean resigned;
 
     /** Appends the epoch marker. */
-    public Leader(ReplicaState replica, ProposalBatcher batcher) {
+    public Leader(ReplicaState replica, ProposalBatcher batcher, FollowerSessions sessions) {
         this.replica = replica;
         this.shard = replica.getShard();
         this.log = replica.getLog();
         this.epoch = replica.getInfo().leaderEpoch();
         this.proposer = new IsrProposer(replica, batcher);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer);
-        this.streams = new FollowerStreams(this, replica, replicaSet);
+        this.streams = new FollowerStreams(this, replica, replicaSet, sessions);
         this.earlyAppends = new EarlyAppends(shard, log, this::completeAppend);
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());

@@ -11,6 +11,7 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.follower.Follower;
 import io.runflat.replication.follower.LeaderSessions;
+import io.runflat.replication.leader.FollowerSessions;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.repair.RangeRepairer;
@@ -30,6 +31,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final PartitionLog log;
     private final ProposalBatcher proposals;
     private final LeaderSessions leaderSessions;
+    private final FollowerSessions followerSessions;
     private final AppendQueue appendQueue;
     private final RangeRepairer repairer;
 
@@ -37,11 +39,17 @@ final class Replica implements Partition, PartitionLog.Listener {
     private @Nullable Follower follower;
     private boolean closed;
 
-    Replica(ReplicaState state, ProposalBatcher proposals, LeaderSessions leaderSessions, RepairScheduler repairs) {
+    Replica(
+            ReplicaState state,
+            ProposalBatcher proposals,
+            LeaderSessions leaderSessions,
+            FollowerSessions followerSessions,
+            RepairScheduler repairs) {
         this.state = state;
         this.log = state.getLog();
         this.proposals = proposals;
         this.leaderSessions = leaderSessions;
+        this.followerSessions = followerSessions;
         this.appendQueue = new AppendQueue(this, state);
         this.repairer = new RangeRepairer(state, repairs);
         log.setListener(this);
@@ -100,7 +108,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private void startRole() {
         int leaderId = state.getInfo().leader();
         if (leaderId == state.getShard().getBrokerId()) {
-            leader = new Leader(state, proposals);
+            leader = new Leader(state, proposals, followerSessions);
         } else if (leaderId != PartitionInfo.NO_BROKER) {
             follower = new Follower(state, leaderSessions);
         }

@@ -142,7 +142,7 @@ final class ReplicaShard implements Shard {
         }
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
-            Replica replica = new Replica(state, proposals, leaderSessions, repairs);
+            Replica replica = new Replica(state, proposals, leaderSessions, followerSessions, repairs);
             replicas.put(partitionId, replica);
             replicaListeners.forEach(listener -> listener.accept(replica));
         }
