@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.bench.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,12 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -80,6 +83,29 @@ record JavaClients(String bootstrapServers) {
             consumer.commitSync();
         }
         return values;
+    }
+
+    /** Returns all committed records, ordered by partition and offset. */
+    List<ConsumerRecord<String, String>> readTopic(String topic) {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = createConsumerWithoutGroup()) {
+            List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
+                    .map(info -> new TopicPartition(topic, info.partition()))
+                    .toList();
+            consumer.assign(partitions);
+            consumer.seekToBeginning(partitions);
+            Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+            boolean hasReachedEnd = Waits.waitUntil(TIMEOUT, Duration.ZERO, () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                return endOffsets.entrySet().stream()
+                        .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+            });
+            assertThat(hasReachedEnd)
+                    .as("the consumer has reached %s", endOffsets)
+                    .isTrue();
+        }
+        records.sort(Comparator.comparingInt(ConsumerRecord::partition));
+        return records;
     }
 
     private Map<String, Object> addBootstrapServers(Map<String, Object> settings) {

@@ -1,17 +1,21 @@
 package io.runflat.integration;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.runflat.bench.SystemCommands;
 import io.runflat.bench.cluster.LocalCluster;
 import io.runflat.bench.cluster.Node;
+import io.runflat.bench.operations.ExternalClient;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -20,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Idempotent producers continue in order after the broker has expired their sequence numbers. */
 @Timeout(300)
@@ -67,6 +73,26 @@ class ProducerExpirationIT {
         assertThat(clients.consumeValues("kcat", "kcat", VALUES.size())).isEqualTo(VALUES);
     }
 
+    /** Each must retry on the same connection. */
+    @ParameterizedTest
+    @EnumSource(names = "KCAT", mode = EnumSource.Mode.EXCLUDE)
+    void externalProducerContinues(ExternalClient client) throws Exception {
+        InstalledClients.requireClient(client);
+        String topic = client.name();
+        clients.createTopic(new NewTopic(topic, 1, (short) 1));
+        try (ExternalCommand producer = ExternalCommand.startWithInput(
+                directory, client.buildProducerCommand(directory, cluster.getBootstrapServers(), topic, "none"))) {
+            writeValues(producer, VALUES.subList(0, 10));
+            assertThat(clients.consumeValues(topic, topic, 10)).hasSize(10);
+            Thread.sleep(IDLE_SECONDS * 1_000L);
+            writeValues(producer, VALUES.subList(10, 20));
+            producer.getInput().close();
+            producer.expectExitCode(0);
+        }
+
+        assertThat(clients.readTopic(topic)).map(ConsumerRecord::value).isEqualTo(VALUES);
+    }
+
     @Test
     void javaProducerContinues() throws Exception {
         clients.createTopic(new NewTopic("java", 1, (short) 1));
@@ -77,6 +103,13 @@ class ProducerExpirationIT {
         }
 
         assertThat(clients.consumeValues("java", "java", VALUES.size())).isEqualTo(VALUES);
+    }
+
+    private static void writeValues(ExternalCommand producer, List<String> values) throws IOException {
+        for (String value : values) {
+            producer.getInput().write(("0 " + value + "\n").getBytes(US_ASCII));
+        }
+        producer.getInput().flush();
     }
 
     private static void sendValues(KafkaProducer<String, String> producer, List<String> values) {

@@ -3,7 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.replication.TestBroker.AppendResult;
-import io.runflat.replication.state.SequenceGaps;
+import io.runflat.replication.leader.SequenceGaps;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.history.ProducerTable;
 import java.util.List;
@@ -14,9 +14,10 @@ class IdempotenceTest {
     private static final long PRODUCER_ID = 42;
 
     private final TestCluster cluster = new TestCluster();
+    private long connectionId = 1;
 
     private AppendResult send(int producerEpoch, int sequence) {
-        return cluster.getBroker(cluster.leader).append(sequence, PRODUCER_ID, producerEpoch, sequence);
+        return cluster.getBroker(cluster.leader).append(sequence, PRODUCER_ID, producerEpoch, sequence, connectionId);
     }
 
     private AppendResult sendAndWait(int producerEpoch, int sequence) {
@@ -102,9 +103,9 @@ class IdempotenceTest {
 
     @Test
     void unknownProducerContinuesWhenItRetriesItsOldestBatch() {
-        assertThat(sendAndWait(0, 50).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        assertThat(sendAndWait(0, 51).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        assertThat(sendAndWait(0, 51).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertRetriable(0, 50, 1);
+        assertRetriable(0, 51, 3);
+        assertRetriable(0, 50, 1);
         assertThat(sendAndWait(0, 50).baseOffset).isZero();
         assertThat(sendAndWait(0, 51).baseOffset).isEqualTo(1);
 
@@ -122,6 +123,60 @@ class IdempotenceTest {
             assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
         assertThat(sendAndWait(0, 0).baseOffset).isZero();
+    }
+
+    @Test
+    void secondBatchOfNewProducerIsNotAcceptedFromSeveralConnections() {
+        for (; connectionId < 10; connectionId++) {
+            assertRetriable(0, 1, 1);
+        }
+
+        assertThat(sendAndWait(0, 0).baseOffset).isZero();
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void attemptsInEarlierLeaderEpochsDoNotCount() {
+        for (int election = 0; election < 5; election++) {
+            assertRetriable(0, 1, 1);
+            cluster.electLeader(2, List.of(1, 2, 3));
+            cluster.electLeader(1, List.of(1, 2, 3));
+        }
+
+        assertThat(sendAndWait(0, 0).baseOffset).isZero();
+    }
+
+    @Test
+    void unknownProducerContinuesInOrderAcrossTheSequenceWrap() {
+        for (int attempt = 1; attempt < SequenceGaps.REQUIRED_ATTEMPT_COUNT; attempt++) {
+            assertRetriable(0, Integer.MAX_VALUE, 1);
+            assertRetriable(0, 1, 1);
+        }
+
+        assertThat(sendAndWait(0, Integer.MAX_VALUE).baseOffset).isZero();
+    }
+
+    @Test
+    void gapOnSeveralConnectionsIsNoSequenceError() {
+        sendAndWait(0, 0);
+        for (; connectionId < 10; connectionId++) {
+            assertRetriable(0, 2, 1);
+            cluster.scheduler.runForMs(SequenceGaps.SEQUENCE_ERROR_DELAY_MS);
+        }
+
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void deposedLeaderGivesNoSequenceError() {
+        sendAndWait(0, 0);
+        cluster.scheduler.runForMs(1_000);
+        cluster.isolate(1);
+        for (int attempt = 0; attempt < 10; attempt++) {
+            assertThat(sendAndWait(0, 2).error)
+                    .isIn(PartitionError.NOT_LEADER_OR_FOLLOWER, PartitionError.NOT_ENOUGH_REPLICAS);
+            cluster.scheduler.runForMs(500);
+        }
     }
 
     @Test
@@ -184,7 +239,7 @@ class IdempotenceTest {
     @Test
     void refusalChangesNoStateAndReportsNoOffset() {
         sendAndWait(0, 0);
-        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertSequenceErrorOnRetry(0, 2);
         AppendResult gap = sendAndWait(0, 2);
         assertThat(gap.error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(gap.baseOffset).isEqualTo(-1);
@@ -219,8 +274,15 @@ class IdempotenceTest {
         assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.NONE);
     }
 
+    private void assertRetriable(int producerEpoch, int sequence, int attemptCount) {
+        for (int attempt = 0; attempt < attemptCount; attempt++) {
+            assertThat(sendAndWait(producerEpoch, sequence).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        }
+    }
+
     private void assertSequenceErrorOnRetry(int producerEpoch, int sequence) {
-        assertThat(sendAndWait(producerEpoch, sequence).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertRetriable(producerEpoch, sequence, SequenceGaps.REQUIRED_ATTEMPT_COUNT);
+        cluster.scheduler.runForMs(SequenceGaps.SEQUENCE_ERROR_DELAY_MS);
         assertThat(sendAndWait(producerEpoch, sequence).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 

@@ -147,8 +147,12 @@ final class TestBroker {
         return append(value, RecordBatches.NO_PRODUCER_ID, -1, -1);
     }
 
-    /** Appends a batch of one record whose payload starts with {@code value}. */
     AppendResult append(long value, long producerId, int producerEpoch, int sequence) {
+        return append(value, producerId, producerEpoch, sequence, 1);
+    }
+
+    /** Appends a batch of one record whose payload starts with {@code value}. */
+    AppendResult append(long value, long producerId, int producerEpoch, int sequence, long connectionId) {
         ByteBuf batch = Unpooled.buffer(BATCH_SIZE);
         batch.writeLong(0).writeInt(BATCH_SIZE - 12).writeInt(-1).writeByte(RecordBatches.MAGIC);
         batch.writeZero(26)
@@ -159,9 +163,17 @@ final class TestBroker {
         batch.writeLong(value).writeZero(batch.writableBytes());
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
         AppendResult result = new AppendResult();
-        execute(() -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, (error, baseOffset) -> {
-            result.error = error;
-            result.baseOffset = baseOffset;
+        execute(() -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, new AppendCallback() {
+            @Override
+            public void onAppendComplete(PartitionError error, long baseOffset) {
+                result.error = error;
+                result.baseOffset = baseOffset;
+            }
+
+            @Override
+            public long getConnectionId() {
+                return connectionId;
+            }
         }));
         return result;
     }

@@ -106,6 +106,10 @@ final class ShardAppend {
         return queue.getShard().getLoop().getClock().getMonotonicNanos();
     }
 
+    private static boolean isRetriable(ApiError error) {
+        return error.error().exception() instanceof RetriableException;
+    }
+
     private final class Batch implements AppendCallback {
         private final PartitionId partitionId;
         private final TopicConfig config;
@@ -114,6 +118,7 @@ final class ShardAppend {
         private final PartitionProduceResponse response;
         private ApiError validationError = ApiError.NONE;
         private @Nullable Partition partition;
+        private long connectionId;
 
         Batch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response) {
             this.partitionId = partitionId;
@@ -147,6 +152,9 @@ final class ShardAppend {
                 operation.setError(response, partitionId, leads ? RetryFence.BLOCKED_ERROR : NOT_LEADER_ERROR);
                 completeBatch();
             } else if (validationError.isFailure()) {
+                if (isRetriable(validationError)) {
+                    queue.renewConnectionId();
+                }
                 failBatch(validationError);
             } else if (partition == null) {
                 failBatch(NOT_LEADER_ERROR);
@@ -156,6 +164,7 @@ final class ShardAppend {
                     BatchValidator.setLogAppendTime(range.frame(), range.index(), nowMs);
                     response.setLogAppendTimeMs(nowMs);
                 }
+                connectionId = queue.getConnectionId();
                 partition.append(range.frame(), range.index(), range.length(), operation.getTimeoutMs(), this);
             }
         }
@@ -175,8 +184,13 @@ final class ShardAppend {
             }
         }
 
+        @Override
+        public long getConnectionId() {
+            return connectionId;
+        }
+
         private void failBatch(ApiError error) {
-            if (error.error().exception() instanceof RetriableException) {
+            if (isRetriable(error)) {
                 queue.getFence().addRefusal(partitionId, identity, operation);
             }
             operation.setError(response, partitionId, error);

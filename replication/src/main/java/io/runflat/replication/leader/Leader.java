@@ -11,7 +11,6 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.state.ReplicaState;
-import io.runflat.replication.state.SequenceGaps;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.PartitionLog;
@@ -36,6 +35,7 @@ public final class Leader {
     private final FollowerStreams streams;
     private final PendingAppends pendingAppends = new PendingAppends();
     private final PendingLogStarts pendingLogStarts = new PendingLogStarts();
+    private final SequenceGaps gaps = new SequenceGaps(this::isConfirmed);
     private final EarlyAppends earlyAppends;
     private final Ticker.Task tickTask;
 
@@ -74,8 +74,9 @@ public final class Leader {
         return markerCommitted;
     }
 
-    public boolean isFollowedByIsr() {
-        return streams.isFollowedByIsr();
+    /** Returns whether the leader has a read lease, from the controller or from the ISR. */
+    public boolean isConfirmed() {
+        return shard.hasLease() || streams.isFollowedByIsr();
     }
 
     /**
@@ -99,12 +100,16 @@ public final class Leader {
         earlyAppends.submitAppend(source, index, length, timeoutMs, callback);
     }
 
+    public void refuseAppend(ByteBuf source, int index, PartitionError error, AppendCallback callback) {
+        gaps.recordRefusal(source, index, callback.getConnectionId(), shard.getTimeMs());
+        callback.onAppendComplete(error, -1);
+    }
+
     private void completeAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         long producerId = RecordBatches.getProducerId(source, index);
         int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
         long classification = log.getProducerHistory().classifyBatch(source, index);
 
-        SequenceGaps gaps = replica.getSequenceGaps();
         if (classification >= 0) {
             CodeProbes.recordHit("replication.duplicate_batch");
             gaps.recordAcceptance(producerId);
@@ -123,19 +128,18 @@ public final class Leader {
             return;
         }
         if (!enoughReplicas) {
-            gaps.recordRefusal(source, index, shard.getTimeMs());
-            callback.onAppendComplete(PartitionError.NOT_ENOUGH_REPLICAS, -1);
+            refuseAppend(source, index, PartitionError.NOT_ENOUGH_REPLICAS, callback);
             return;
         }
         if (!replica.getStore().hasProducerCapacity()
                 && producerId != RecordBatches.NO_PRODUCER_ID
                 && !log.getProducerHistory().containsProducer(producerId)) {
             CodeProbes.recordHit("replication.new_producer_refused");
-            gaps.recordRefusal(source, index, shard.getTimeMs());
-            callback.onAppendComplete(PartitionError.STORAGE_ERROR, -1);
+            refuseAppend(source, index, PartitionError.STORAGE_ERROR, callback);
             return;
         }
-        PartitionError error = gaps.checkBatch(classification, source, index, shard.getTimeMs());
+        PartitionError error =
+                gaps.checkBatch(classification, source, index, callback.getConnectionId(), shard.getTimeMs());
         if (error != PartitionError.NONE) {
             callback.onAppendComplete(error, -1);
         } else {

@@ -78,8 +78,12 @@ final class AppendQueue {
     }
 
     private void refuseAppend(ByteBuf source, int index, PartitionError error, AppendCallback callback) {
-        state.getSequenceGaps().recordRefusal(source, index, state.getShard().getTimeMs());
-        callback.onAppendComplete(error, -1);
+        Leader leader = replica.findLeader();
+        if (leader == null) {
+            callback.onAppendComplete(error, -1);
+        } else {
+            leader.refuseAppend(source, index, error, callback);
+        }
     }
 
     private boolean mustWait(ByteBuf source, int index, int length) {
@@ -95,7 +99,7 @@ final class AppendQueue {
     private void forwardAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         Leader leader = replica.findLeader();
         if (leader == null) {
-            refuseAppend(source, index, PartitionError.NOT_LEADER_OR_FOLLOWER, callback);
+            callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
         } else {
             leader.append(source, index, length, timeoutMs, callback);
         }

@@ -176,7 +176,7 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public boolean isLeadershipConfirmed() {
-        return leader != null && (state.getShard().hasLease() || leader.isFollowedByIsr());
+        return leader != null && leader.isConfirmed();
     }
 
     @Override

@@ -15,7 +15,6 @@ public final class ReplicaState {
     private final DataDirectory directory;
     private final LogStore store;
     private final PartitionLog log;
-    private final SequenceGaps sequenceGaps = new SequenceGaps();
     private TopicInfo topic;
     private PartitionInfo info;
     /** Replaced on change, since a listener may add or remove listeners. */
@@ -51,10 +50,6 @@ public final class ReplicaState {
 
     public PartitionLog getLog() {
         return log;
-    }
-
-    public SequenceGaps getSequenceGaps() {
-        return sequenceGaps;
     }
 
     public TopicInfo getTopic() {
