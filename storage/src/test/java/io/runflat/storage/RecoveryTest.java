@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One test for each row of the recovery decision table that concerns the WAL, the checkpoint or the identity. */
 final class RecoveryTest {
@@ -276,6 +278,29 @@ final class RecoveryTest {
 
         assertThat(storage.directory.getId()).isNotEqualTo(originalId);
         assertThat(storage.findLog(0)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".wal", "checkpoint", "identity"})
+    void corruptionOfAnIdleDirectoryIsHarmlessAfterOneScrubInterval(String fileSuffix) throws IOException {
+        StorageConfig.Scrub scrub = new StorageConfig.Scrub(1 << 20, 20_000);
+        storage.config = storage.config.withScrub(scrub);
+        storage.restartAfterPowerLoss();
+        storage.scheduler.runForMs(scrub.intervalMs() + 1_000);
+        List<TestBatch> batches = storage.appendCommittedBatches(storage.createLog(0), 5, 200);
+        storage.scheduler.runForMs(1_000);
+
+        if (fileSuffix.equals(".wal")) {
+            storage.fileSystem.corruptByte(findBatch(batches.get(2), fileSuffix).file(), 10);
+            corruptBatch(batches.get(2), fileSuffix);
+        } else {
+            storage.fileSystem.corruptByte(SimulatedStorage.PATH.resolve(fileSuffix), 0);
+        }
+        storage.scheduler.runForMs(scrub.intervalMs());
+        storage.restartAfterPowerLoss();
+
+        assertThat(storage.directory.getId()).isEqualTo(originalId);
+        storage.assertLogEndsWith(storage.findLog(0), batches);
     }
 
     private List<TestBatch> writeBatchesAndLosePower(int count) {

@@ -44,6 +44,7 @@ final class RecoveredDirectory implements DataDirectory {
     private volatile Identity identity;
     private volatile boolean started;
     private @Nullable CompletableFuture<Void> closed;
+    private long lastRewriteMs;
 
     RecoveredDirectory(
             DirectoryServices services,
@@ -61,6 +62,7 @@ final class RecoveredDirectory implements DataDirectory {
         this.identity = identity;
         this.random = random;
         this.orphanFiles = orphanFiles;
+        this.lastRewriteMs = context.clock().getMonotonicMs();
         this.checkpointer = new Checkpointer(services, stores, this::createSummary);
         this.walFilePreparer =
                 new WalFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordNewWalFile);
@@ -185,6 +187,20 @@ final class RecoveredDirectory implements DataDirectory {
         checkFreeSpace();
         segmentCopier.collectGarbage();
         maintainWal();
+        rewriteRecoveryFilesIfDue();
+    }
+
+    /**
+     * Only recovery reads the identity, the checkpoint and the WAL, so their corruption would stay latent until a restart.
+     * A new checkpoint comes from memory, and recovery needs no frame before it.
+     */
+    private void rewriteRecoveryFilesIfDue() throws IOException {
+        long nowMs = context.clock().getMonotonicMs();
+        if (nowMs - lastRewriteMs >= context.config().scrub().intervalMs() && getHealth() == DirectoryHealth.HEALTHY) {
+            lastRewriteMs = nowMs;
+            checkpointer.requestCheckpoint();
+            identity.writeIdentity(context);
+        }
     }
 
     private void maintainWal() throws IOException {
