@@ -110,15 +110,18 @@ public final class RecordBatches {
     }
 
     /**
-     * Appends an empty batch that stands for lost records and is never served to a client. Returns its end offset, which is
+     * Appends a batch that stands for lost records and is never served to a client. Returns its end offset, which is
      * below {@code endOffset} if one batch cannot span that many.
      *
      * @param maxTimestampMs an upper bound for the lost records
+     * @param payload follows the header in place of records
      */
     public static long writePlaceholder(
-            ByteBuf output, int leaderEpoch, long baseOffset, long endOffset, long maxTimestampMs) {
+            ByteBuf output, int leaderEpoch, long baseOffset, long endOffset, long maxTimestampMs, ByteBuf payload) {
         int index = output.writerIndex();
         writeEmptyBatch(output, leaderEpoch, baseOffset, (int) Math.min(endOffset - baseOffset, Integer.MAX_VALUE));
+        output.writeBytes(payload, payload.readerIndex(), payload.readableBytes());
+        output.setInt(index + LENGTH, output.writerIndex() - index - LEADER_EPOCH);
         setAttributesAndMaxTimestamp(output, index, PLACEHOLDER_FLAG, maxTimestampMs);
         return getEndOffset(output, index);
     }

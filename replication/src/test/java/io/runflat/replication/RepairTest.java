@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each replica has one segment with most of its 1,500 records, which are no longer in memory. */
 class RepairTest {
     private static final int RECORD_COUNT = 1_500;
+    /** The first producer's last batch is in the range that {@link #loseRange} loses. */
+    private static final int FIRST_PRODUCER_RECORD_COUNT = 32;
+
     private static final List<Long> VALUES =
             LongStream.range(0, RECORD_COUNT).boxed().toList();
 
@@ -26,7 +29,9 @@ class RepairTest {
 
     @BeforeEach
     void commitRecords() {
-        cluster.commitValues(LongStream.range(0, RECORD_COUNT).toArray());
+        for (long offset : VALUES) {
+            assertThat(sendRecord(first, offset).error).isEqualTo(PartitionError.NONE);
+        }
     }
 
     @Test
@@ -145,6 +150,32 @@ class RepairTest {
             assertThat(broker.readRange(lost.endOffset(), RECORD_COUNT))
                     .isEqualTo(VALUES.subList((int) lost.endOffset(), RECORD_COUNT));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderWithAPlaceholderKnowsTheSequencesOfLostBatches(boolean isRestarted) throws IOException {
+        long lastOffset = FIRST_PRODUCER_RECORD_COUNT - 1;
+        assertThat(loseRange()).matches(range -> range.containsOffset(lastOffset));
+        cluster.scheduler.runForMs(100);
+        if (isRestarted) {
+            second.crash();
+            second.start();
+        }
+        cluster.electLeader(2, List.of(2, 3));
+
+        TestBroker.AppendResult retry = sendRecord(second, lastOffset);
+        TestBroker.AppendResult next = cluster.waitForResult(second.append(0, 1, 0, FIRST_PRODUCER_RECORD_COUNT));
+
+        assertThat(retry.baseOffset).isEqualTo(lastOffset);
+        assertThat(next.baseOffset).isEqualTo(RECORD_COUNT);
+    }
+
+    private TestBroker.AppendResult sendRecord(TestBroker broker, long offset) {
+        return cluster.waitForResult(
+                offset < FIRST_PRODUCER_RECORD_COUNT
+                        ? broker.append(offset, 1, 0, (int) offset)
+                        : broker.append(offset, 2, 0, (int) offset - FIRST_PRODUCER_RECORD_COUNT));
     }
 
     private OffsetRange loseRange() throws IOException {

@@ -1,12 +1,17 @@
 package io.runflat.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.history.BatchSequence;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,9 +25,7 @@ final class PlaceholderTest {
     void placeholderIsNeitherServedNorSkipped(int laterBatchCount) {
         PartitionLog log = storage.createLog(0);
         List<TestBatch> earlier = appendBatches(log, 10);
-        ByteBuf placeholder = Unpooled.buffer();
-        RecordBatches.writePlaceholder(placeholder, 1, 10, 20, 19);
-        log.appendBatch(placeholder, 0, placeholder.readableBytes());
+        appendPlaceholder(log, 20, List.of());
         List<TestBatch> later = appendBatches(log, laterBatchCount);
         checkLog(earlier, later);
 
@@ -34,6 +37,45 @@ final class PlaceholderTest {
         storage.scheduler.runForMs(200);
         assertThat(storage.directory.getDamagedPartitions()).isEmpty();
         assertThat(storage.findLog(0).createSnapshot().start().offset()).isEqualTo(20);
+    }
+
+    @Test
+    void forwardsManySequencesInSeveralPlaceholders() {
+        List<BatchSequence> sequences = LongStream.range(0, 1_100)
+                .mapToObj(index -> new BatchSequence(2 * index, index % 300, (short) 3, 2 * (int) (index / 300), 2))
+                .toList();
+        PartitionLog log = storage.createLog(0);
+        appendPlaceholder(log, 2_200, sequences);
+        storage.waitUntilDurable(log);
+        log.advanceCommittedOffset(2_200);
+        storage.appendCommittedBatches(log, 200, 100);
+        storage.restartAfterPowerLoss();
+
+        LogDamage damage = storage.findLog(0).getDamage();
+        ByteBuf first = Unpooled.buffer();
+        ByteBuf second = Unpooled.buffer();
+        assertThat(damage.writePlaceholder(0, 2_400, first)).isEqualTo(2_048);
+        assertThat(damage.writePlaceholder(2_048, 2_400, second)).isEqualTo(2_200);
+        assertThat(BatchSequence.decodeSequences(first, 0)).isEqualTo(sequences.subList(0, 1_024));
+        assertThat(BatchSequence.decodeSequences(second, 0)).isEqualTo(sequences.subList(1_024, 1_100));
+    }
+
+    @Test
+    void refusesSequenceOutsideThePlaceholder() {
+        PartitionLog log = storage.createLog(0);
+        List<BatchSequence> sequences =
+                List.of(new BatchSequence(0, 7, (short) 0, 0, 1), new BatchSequence(10, 7, (short) 0, 1, 1));
+
+        assertThatThrownBy(() -> appendPlaceholder(log, 10, sequences)).isInstanceOf(MalformedDataException.class);
+        assertThat(log.getProducerHistory().containsProducer(7)).isFalse();
+        assertThat(log.getEndOffset()).isZero();
+    }
+
+    private static void appendPlaceholder(PartitionLog log, long endOffset, List<BatchSequence> sequences) {
+        ByteBuf placeholder = Unpooled.buffer();
+        RecordBatches.writePlaceholder(
+                placeholder, 1, log.getEndOffset(), endOffset, endOffset - 1, BatchSequence.encodeSequences(sequences));
+        log.appendBatch(placeholder, 0, placeholder.readableBytes());
     }
 
     private void checkLog(List<TestBatch> earlier, List<TestBatch> later) {

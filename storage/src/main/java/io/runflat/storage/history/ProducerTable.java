@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.ProducerHistory;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -89,23 +92,40 @@ public final class ProducerTable implements ProducerHistory {
     /** Ignores a batch that the table already covers, since a decoded table may be ahead of its log. */
     public void recordBatch(ByteBuf buffer, int index, long nowMs) {
         long producerId = RecordBatches.getProducerId(buffer, index);
-        if (producerId < 0) {
-            return;
+        if (producerId >= 0) {
+            addToRing(
+                    RecordBatches.getBaseOffset(buffer, index),
+                    producerId,
+                    RecordBatches.getProducerEpoch(buffer, index),
+                    RecordBatches.getBaseSequence(buffer, index),
+                    RecordBatches.getRecordCount(buffer, index),
+                    nowMs);
         }
+    }
+
+    /** Has the effect of {@link #recordBatch(ByteBuf, int, long)} for a batch whose bytes are lost. */
+    public void recordLostBatch(BatchSequence batch, long nowMs) {
+        addToRing(
+                batch.baseOffset(),
+                batch.producerId(),
+                batch.producerEpoch(),
+                batch.baseSequence(),
+                batch.recordCount(),
+                nowMs);
+    }
+
+    private void addToRing(
+            long baseOffset, long producerId, short epoch, int baseSequence, int recordCount, long nowMs) {
         int row = findRow(producerId);
         if (row == MISSING) {
             row = addRow(producerId);
         }
         long state = rows[row + ROW_STATE];
-        long baseOffset = RecordBatches.getBaseOffset(buffer, index);
         if (getBatchCount(state) > 0 && baseOffset <= rows[locatePair(row, state, 0)]) {
             return;
         }
-        short epoch = RecordBatches.getProducerEpoch(buffer, index);
-        int baseSequence = RecordBatches.getBaseSequence(buffer, index);
         boolean continuesRing = epoch == getEpoch(state) && baseSequence == getNextSequence(row, state);
         int batchCount = continuesRing ? Math.min(getBatchCount(state) + 1, RING_SIZE) : 1;
-        int recordCount = RecordBatches.getRecordCount(buffer, index);
         long runLength = Math.min((continuesRing ? getRunLength(state) : 0) + recordCount, MAX_RUN_LENGTH);
         long newState = packState(runLength, epoch, batchCount, (getNewestSlot(state) + 1) % RING_SIZE);
         int pair = locatePair(row, newState, 0);
@@ -154,10 +174,7 @@ public final class ProducerTable implements ProducerHistory {
 
     /** Writes the rows as of the committed offset. Times become ages, which no clock jump can falsify. */
     public void encodeCommittedRows(ByteBuf output, long nowMs) {
-        long[] committedRows = Arrays.copyOf(rows, rowsEnd);
-        for (int undo = undoEnd - UNDO_WORDS; undo >= undoStart; undo -= UNDO_WORDS) {
-            applyUndoRecord(undo, committedRows);
-        }
+        long[] committedRows = copyCommittedRows();
         for (int row = 0; row < rowsEnd; row += ROW_WORDS) {
             committedRows[row + ROW_APPEND_TIME] = nowMs - committedRows[row + ROW_APPEND_TIME];
         }
@@ -165,6 +182,38 @@ public final class ProducerTable implements ProducerHistory {
         output.writeInt(rowsEnd / ROW_WORDS).ensureWritable(sizeBytes);
         output.nioBuffer(output.writerIndex(), sizeBytes).asLongBuffer().put(committedRows);
         output.writerIndex(output.writerIndex() + sizeBytes);
+    }
+
+    /** Returns the remembered committed batches that start in the range, in offset order. */
+    public List<BatchSequence> listCommittedBatches(long startOffset, long endOffset) {
+        long[] committedRows = copyCommittedRows();
+        List<BatchSequence> batches = new ArrayList<>();
+        for (int row = 0; row < rowsEnd; row += ROW_WORDS) {
+            long state = committedRows[row + ROW_STATE];
+            for (int age = 0; age < getBatchCount(state); age++) {
+                int pair = locatePair(row, state, age);
+                long baseOffset = committedRows[pair];
+                long sequenceWord = committedRows[pair + 1];
+                if (baseOffset >= startOffset && baseOffset < endOffset) {
+                    batches.add(new BatchSequence(
+                            baseOffset,
+                            committedRows[row + ROW_PRODUCER_ID],
+                            getEpoch(state),
+                            (int) (sequenceWord >> Integer.SIZE),
+                            (int) sequenceWord));
+                }
+            }
+        }
+        batches.sort(Comparator.comparingLong(BatchSequence::baseOffset));
+        return batches;
+    }
+
+    private long[] copyCommittedRows() {
+        long[] committedRows = Arrays.copyOf(rows, rowsEnd);
+        for (int undo = undoEnd - UNDO_WORDS; undo >= undoStart; undo -= UNDO_WORDS) {
+            applyUndoRecord(undo, committedRows);
+        }
+        return committedRows;
     }
 
     /** Replaces the whole table. */

@@ -10,6 +10,7 @@ import io.runflat.storage.LogDamage;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.io.IoTask;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.segment.IndexEntry;
@@ -19,6 +20,7 @@ import io.runflat.storage.segment.SegmentPatch;
 import io.runflat.storage.segment.SegmentQuery;
 import io.runflat.storage.segment.SegmentWriter;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ final class DamageTracker implements LogDamage {
     private static final Logger LOGGER = LoggerFactory.getLogger(DamageTracker.class);
     /** Reads of a damaged range go to the disk at most this often, which finds a file that was restored. */
     private static final long RECHECK_INTERVAL_MS = 1_000;
+
+    /** Keeps a placeholder near 26 KiB. A range with more sequences takes several placeholders. */
+    private static final int MAX_PLACEHOLDER_SEQUENCES = 1_024;
 
     private final WalBackedLog log;
     private final ShardLogStore store;
@@ -75,14 +80,22 @@ final class DamageTracker implements LogDamage {
         long limitOffset = segment != null
                 ? segment.endOffset()
                 : Objects.requireNonNull(chunk).getEndOffset();
+        limitOffset = Math.min(limitOffset, Math.min(endOffset, lostEndOffset));
+        limitOffset = Math.min(limitOffset, offset + Integer.MAX_VALUE);
+        List<BatchSequence> sequences = state.producers.listCommittedBatches(offset, limitOffset);
+        if (sequences.size() > MAX_PLACEHOLDER_SEQUENCES) {
+            limitOffset = sequences.get(MAX_PLACEHOLDER_SEQUENCES).baseOffset();
+            sequences = sequences.subList(0, MAX_PLACEHOLDER_SEQUENCES);
+        }
         return RecordBatches.writePlaceholder(
                 output,
                 state.epochs.findEpochOfOffset(offset),
                 offset,
-                Math.min(limitOffset, Math.min(endOffset, lostEndOffset)),
+                limitOffset,
                 segment != null
                         ? segment.maxTimestampMs()
-                        : Objects.requireNonNull(chunk).getMaxTimestampMs());
+                        : Objects.requireNonNull(chunk).getMaxTimestampMs(),
+                BatchSequence.encodeSequences(sequences));
     }
 
     /** A repair that arrives during another is dropped, which bounds the memory. */

@@ -13,6 +13,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.history.EpochTable;
 import io.runflat.storage.history.ProducerTable;
 import io.runflat.storage.memory.Chunk;
@@ -85,6 +86,7 @@ public final class LogState {
                 baseOffset,
                 tail.getEndOffset());
         if (RecordBatches.isPlaceholder(source, index)) {
+            BatchSequence.decodeSequences(source, index).forEach(batch -> producers.recordLostBatch(batch, nowMs));
             long endOffset = RecordBatches.getEndOffset(source, index);
             placeholderEndOffset = Math.max(placeholderEndOffset, endOffset);
             integrity.lostRanges.addRange(baseOffset, endOffset);

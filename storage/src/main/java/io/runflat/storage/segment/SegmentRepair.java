@@ -136,7 +136,8 @@ final class SegmentRepair {
             int epoch = epochs.findEpochOfOffset(offset);
             LogPosition nextMarker = epochs.findNextMarker(epoch);
             long limitOffset = nextMarker == null ? endOffset : Math.min(endOffset, nextMarker.offset());
-            offset = RecordBatches.writePlaceholder(output, epoch, offset, limitOffset, segment.maxTimestampMs());
+            offset = RecordBatches.writePlaceholder(
+                    output, epoch, offset, limitOffset, segment.maxTimestampMs(), Unpooled.EMPTY_BUFFER);
         }
         return offset;
     }
