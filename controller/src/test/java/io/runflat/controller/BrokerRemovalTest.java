@@ -52,6 +52,8 @@ class BrokerRemovalTest {
         "1, leader.replication.throttled.rate, 0, INVALID_CONFIG",
         "1, num.shards, 2, INVALID_CONFIG",
         "1, cordoned.log.dirs, /data, INVALID_CONFIG",
+        "1, offsets.skip.lost.ranges, true, INVALID_CONFIG",
+        "-1, offsets.skip.lost.ranges, yes, INVALID_CONFIG",
         "-1, cordoned.log.dirs, *, INVALID_CONFIG",
         "9, leader.replication.throttled.rate, 1, BROKER_ID_NOT_REGISTERED"
     })

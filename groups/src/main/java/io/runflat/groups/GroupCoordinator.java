@@ -14,9 +14,11 @@ import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
+import io.runflat.metadata.BrokerSetting;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
+import io.runflat.storage.OffsetRange;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -47,6 +49,7 @@ final class GroupCoordinator {
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
     private boolean refreshScheduled;
+    private int lossReportedEpoch = -1;
     private int replayedForcedElectionEpoch = -1;
 
     GroupCoordinator(GroupConfig config, GroupMemory memory, Shard shard, Partition partition, RandomGenerator random) {
@@ -159,6 +162,7 @@ final class GroupCoordinator {
             case CAUGHT_UP, READ_PENDING -> {}
             case MORE_AVAILABLE -> scheduleRefresh(0);
             case FAILED -> scheduleRefresh(READ_RETRY_DELAY_MS);
+            case RANGE_LOST -> handleLostRange(leading);
             case SNAPSHOT_MISSING -> {
                 if (leading) {
                     recoverFromLostSnapshot();
@@ -168,10 +172,31 @@ final class GroupCoordinator {
         return progress == Progress.CAUGHT_UP;
     }
 
+    /** A follower waits until its leader has replaced the range with a snapshot. */
+    private void handleLostRange(boolean leading) {
+        if (leading && shard.getImage().overrides().skipsLostOffsetsRanges()) {
+            OffsetRange range = replayer.skipLostRange();
+            LOG.warn(
+                    "Skipped the lost {} of offsets topic partition {}; its groups may have outdated or no offsets",
+                    range,
+                    partition.getId().index());
+            scheduleRefresh(0);
+            return;
+        }
+        if (leading && lossReportedEpoch != partition.getInfo().leaderEpoch()) {
+            lossReportedEpoch = partition.getInfo().leaderEpoch();
+            LOG.error(
+                    "Offsets topic partition {} has a lost range, so its groups have no coordinator. Restore the segment, or set {}=true to continue without the commits in that range",
+                    partition.getId().index(),
+                    BrokerSetting.OFFSETS_SKIP_LOST_RANGES.getName());
+        }
+        scheduleRefresh(READ_RETRY_DELAY_MS);
+    }
+
     private void recoverFromLostSnapshot() {
         CodeProbes.recordHit("groups.snapshot_lost");
         LOG.error(
-                "Offsets topic partition {} has no complete snapshot after a forced election; offsets committed below log start offset {} are lost",
+                "Offsets topic partition {} has no complete snapshot after a forced election or a lost range; offsets committed below log start offset {} are lost",
                 partition.getId().index(),
                 partition.getLogStartOffset());
         replayer.restartWithoutSnapshot();

@@ -19,10 +19,12 @@ import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.Shards;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
@@ -70,6 +72,7 @@ public final class GroupCluster {
     final List<CreateTopicsRequest> creationRequests = new ArrayList<>();
     Outcome creationOutcome = Outcome.SUCCESS;
     boolean offsetsTopicExists = true;
+    Map<String, String> defaultBrokerSettings = Map.of();
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final List<GroupCoordinators> brokers = new ArrayList<>();
@@ -208,7 +211,9 @@ public final class GroupCluster {
             brokerInfos.put(
                     id, new BrokerInfo(id, 1, null, Map.of("CLIENT", endpoint), endpoint, 1, List.of(), false, false));
         }
-        return new ClusterImage(1, 1, brokerInfos, topics, topicsByName);
+        BrokerOverrides overrides =
+                new BrokerOverrides(new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)));
+        return new ClusterImage(1, 1, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides);
     }
 
     private final class FakeController implements ControllerChannel {

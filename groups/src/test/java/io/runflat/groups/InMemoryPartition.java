@@ -10,6 +10,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.storage.BatchLookup;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import io.runflat.testkit.SimulatedEventLoop;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public abstract class InMemoryPartition implements Partition {
     public final List<ByteBuf> batches;
     public final List<Runnable> listeners = new ArrayList<>();
     public ReadStatus readStatus = ReadStatus.OK;
+    public OffsetRange lostRange;
     public boolean markerCommitted = true;
     public boolean leadershipConfirmed = true;
     public boolean leadershipExpected;
@@ -86,12 +88,17 @@ public abstract class InMemoryPartition implements Partition {
         if (readStatus != ReadStatus.OK) {
             return readStatus;
         }
+        OffsetRange lost = findLostRange(offset);
+        if (lost != null && lost.containsOffset(offset)) {
+            return ReadStatus.LOST;
+        }
+        long limitOffset = lost == null ? highWatermark : lost.startOffset();
         readCount++;
         List<ByteBuf> selected = new ArrayList<>();
         int totalBytes = 0;
         for (ByteBuf batch : batches) {
             long endOffset = RecordBatches.getEndOffset(batch, 0);
-            if (endOffset > offset && endOffset <= highWatermark) {
+            if (endOffset > offset && endOffset <= limitOffset) {
                 totalBytes += batch.readableBytes();
                 if (totalBytes > maxBytes && !(allowOversizedBatch && selected.isEmpty())) {
                     break;
@@ -103,6 +110,11 @@ public abstract class InMemoryPartition implements Partition {
             deliverBatches(selected, sink);
         }
         return ReadStatus.OK;
+    }
+
+    @Override
+    public OffsetRange findLostRange(long offset) {
+        return lostRange != null && lostRange.endOffset() > Math.max(offset, startOffset) ? lostRange : null;
     }
 
     @Override

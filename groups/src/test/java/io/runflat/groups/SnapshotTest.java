@@ -16,6 +16,7 @@ import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.replication.PartitionError;
+import io.runflat.storage.OffsetRange;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -153,6 +154,48 @@ class SnapshotTest {
 
         moveToNewBroker();
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 9L));
+    }
+
+    @Test
+    void replacesLostRangeWithSnapshotOfLoadedState() {
+        loseSecondOfThreeCommits();
+        cluster.scheduler.runUntil(() -> log.startOffset > 0, 1_000);
+
+        moveToNewBroker();
+
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 2L, ORDERS_1, 3L));
+    }
+
+    @Test
+    void skipsLostRangeOnlyWhileTheOperatorAllowsIt() {
+        OffsetRange lost = loseSecondOfThreeCommits();
+        log.appendError = PartitionError.STORAGE_ERROR;
+        int brokerId = cluster.addBroker();
+        log.replicas.get(brokerId).lostRange = lost;
+        cluster.moveCoordinator(brokerId);
+        log.appendError = PartitionError.NONE;
+        cluster.runForMs(60_000);
+        assertThat(cluster.fetchFromBroker(brokerId).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+
+        cluster.defaultBrokerSettings = Map.of("offsets.skip.lost.ranges", "true");
+        cluster.scheduler.runUntil(() -> log.startOffset >= lost.endOffset(), 2_000);
+        cluster.defaultBrokerSettings = Map.of();
+        moveToNewBroker();
+
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 1L, ORDERS_1, 3L));
+    }
+
+    private OffsetRange loseSecondOfThreeCommits() {
+        cluster.commitOffset(ORDERS_0, 1);
+        cluster.commitOffset(ORDERS_0, 2);
+        cluster.commitOffset(ORDERS_1, 3);
+        cluster.runForMs(10);
+        OffsetRange lost = new OffsetRange(1, 2);
+        for (FakeReplica replica : log.replicas) {
+            replica.lostRange = lost;
+            replica.notifyListeners();
+        }
+        return lost;
     }
 
     /** Returns with the first of several chunks appended and uncommitted. */

@@ -31,6 +31,14 @@ public record BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBr
         return findValue(brokerId, BrokerSetting.CORDONED_LOG_DIRS) != null;
     }
 
+    /**
+     * Restores the coordinators of a partition with a lost range. Off by default, because their groups may then get
+     * outdated offsets or none; set it when a coordinator's log message asks for it. See journal/scrub-and-repair.md.
+     */
+    public boolean skipsLostOffsetsRanges() {
+        return Boolean.parseBoolean(findValue(CLUSTER_DEFAULT, BrokerSetting.OFFSETS_SKIP_LOST_RANGES));
+    }
+
     /** Returns bytes per second, or {@link #UNLIMITED_RATE}. */
     public long getRate(int brokerId, BrokerSetting setting) {
         String value = findValue(brokerId, setting);

@@ -18,7 +18,11 @@ public enum BrokerSetting {
     REASSIGNMENT_THROTTLED_RATE(
             "reassignment.throttled.rate",
             TopicSetting.Type.LONG,
-            "Throttles every replica that a reassignment adds, and limits both of the other rates.");
+            "Throttles every replica that a reassignment adds, and limits both of the other rates."),
+    OFFSETS_SKIP_LOST_RANGES(
+            "offsets.skip.lost.ranges",
+            TopicSetting.Type.BOOLEAN,
+            "Lets coordinators skip entries of the offsets topic that no replica has, which may lose committed offsets.");
 
     public static final String ALL_DIRECTORIES = "*";
 
@@ -60,9 +64,13 @@ public enum BrokerSetting {
      * @throws IllegalArgumentException with a message for the user if the value is invalid or not supported
      */
     public String normalizeValue(String value) {
-        TopicSetting.Validator validator = this == CORDONED_LOG_DIRS
-                ? TopicSetting.requireChoice("single directories cannot be cordoned", ALL_DIRECTORIES)
-                : TopicSetting.requireRange(1, Long.MAX_VALUE);
+        TopicSetting.Validator validator = switch (this) {
+            case CORDONED_LOG_DIRS ->
+                TopicSetting.requireChoice("single directories cannot be cordoned", ALL_DIRECTORIES);
+            case OFFSETS_SKIP_LOST_RANGES -> TopicSetting.requireChoice("not a boolean", "true", "false");
+            case FOLLOWER_THROTTLED_RATE, LEADER_THROTTLED_RATE, REASSIGNMENT_THROTTLED_RATE ->
+                TopicSetting.requireRange(1, Long.MAX_VALUE);
+        };
         return validator.parseValue(settingName, value.strip());
     }
 }

@@ -7,8 +7,10 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The local replica of a partition, as leader or follower. Owned by its shard's event loop. */
 public interface Partition {
@@ -66,6 +68,10 @@ public interface Partition {
      * run when a retry is useful.
      */
     ReadStatus read(long offset, int maxBytes, boolean allowOversizedBatch, BatchSink sink);
+
+    /** Returns the first range that ends above {@code offset} and of which no replica has a good copy. */
+    @Nullable
+    OffsetRange findLostRange(long offset);
 
     /** See {@link io.runflat.storage.PartitionLog#findBatchByTimestamp}. */
     void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback);

@@ -67,6 +67,10 @@ public final class BrokerConfigControl {
             if (setting == BrokerSetting.CORDONED_LOG_DIRS && brokerId == CLUSTER_DEFAULT) {
                 throw new RefusalException(INVALID_CONFIG, change.name() + " needs a broker ID");
             }
+            if (setting == BrokerSetting.OFFSETS_SKIP_LOST_RANGES && brokerId != CLUSTER_DEFAULT) {
+                throw new RefusalException(
+                        INVALID_CONFIG, change.name() + " can only be set as the default of all brokers");
+            }
             return setting.normalizeValue(value);
         } catch (IllegalArgumentException e) {
             throw new RefusalException(INVALID_CONFIG, String.valueOf(e.getMessage()));

@@ -8,7 +8,9 @@ import io.runflat.groups.log.LogEntry.Change;
 import io.runflat.groups.log.LogEntry.ReadBarrier;
 import io.runflat.groups.log.LogEntry.SnapshotChunk;
 import io.runflat.replication.Partition;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,8 @@ public final class GroupLogReplayer {
         READ_PENDING,
         /** The log is trimmed and has no complete snapshot below the high watermark. */
         SNAPSHOT_MISSING,
+        /** No replica has a good copy of the next entry. */
+        RANGE_LOST,
         /** The next entry is unreadable. It is never skipped, since that would serve outdated offsets. */
         FAILED
     }
@@ -68,6 +72,9 @@ public final class GroupLogReplayer {
                 readCount < MAX_READS_PER_STEP && nextOffset < partition.getHighWatermark();
                 readCount++) {
             ReadStatus status = readEntries();
+            if (status == ReadStatus.LOST) {
+                return Progress.RANGE_LOST;
+            }
             if (status != ReadStatus.OK) {
                 return status == ReadStatus.PENDING ? Progress.READ_PENDING : Progress.FAILED;
             }
@@ -95,6 +102,13 @@ public final class GroupLogReplayer {
         restartReplay();
         searchingSnapshot = false;
         snapshotLost = true;
+    }
+
+    /** Requires that the last step returned {@link Progress#RANGE_LOST}. The store then lacks the range's changes. */
+    public OffsetRange skipLostRange() {
+        OffsetRange range = Objects.requireNonNull(partition.findLostRange(nextOffset));
+        nextOffset = range.endOffset();
+        return range;
     }
 
     long getNextOffset() {

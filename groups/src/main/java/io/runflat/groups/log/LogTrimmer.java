@@ -58,7 +58,7 @@ public final class LogTrimmer {
                     replayer.getSnapshotOffset(),
                     config.commitTimeoutMs(),
                     error -> finishStep(error == PartitionError.NONE));
-        } else if (replayer.isSnapshotDue(config.snapshotMinBytes())) {
+        } else if (replayer.isSnapshotDue(config.snapshotMinBytes()) || hasLostRange()) {
             busy = true;
             writeChunks(replayer.getNextOffset(), 0, replayer.getStore().exportChanges());
         }
@@ -66,6 +66,11 @@ public final class LogTrimmer {
 
     public void close() {
         closed = true;
+    }
+
+    /** No replica could load such a log again, but the loaded state can replace it. */
+    private boolean hasLostRange() {
+        return partition.findLostRange(partition.getLogStartOffset()) != null;
     }
 
     private void writeChunks(long snapshotOffset, int chunkIndex, List<GroupChange> remaining) {

@@ -20,6 +20,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import java.util.function.Consumer;
@@ -233,6 +234,11 @@ final class Replica implements Partition, PartitionLog.Listener {
         return offset >= highWatermark
                 ? ReadStatus.OK
                 : log.read(offset, highWatermark, maxBytes, allowOversizedBatch, sink);
+    }
+
+    @Override
+    public @Nullable OffsetRange findLostRange(long offset) {
+        return log.getDamage().findLostRange(offset);
     }
 
     @Override
