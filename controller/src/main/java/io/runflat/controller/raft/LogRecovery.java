@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * finding                                        action
  * a segment that the snapshot covers             delete it: a purge was interrupted
  * an invalid or zeroed tail of the open segment  truncate it
+ * entries after the end in a segment's name      truncate them: Ratis does not sync a truncation
  * an open segment without a valid entry          delete it
  * any other invalid frame, or a missing index    report corruption and change nothing
  * </pre>
@@ -50,7 +51,8 @@ final class LogRecovery {
                 obsoleteFiles.add(segment.file());
                 continue;
             }
-            RaftSegmentScanner.Result result = RaftSegmentScanner.scanSegment(segment.file(), segment.startIndex());
+            RaftSegmentScanner.Result result =
+                    RaftSegmentScanner.scanSegment(segment.file(), segment.startIndex(), segment.endIndex());
             boolean isTail = segment.endIndex() == OPEN && segment.equals(segments.getLast());
             if (!isTail && result.lastPosition().index() != segment.endIndex()) {
                 throw new MalformedDataException(segment.file() + " is valid only up to " + result.lastPosition());
@@ -64,7 +66,7 @@ final class LogRecovery {
                 obsoleteFiles.add(segment.file());
                 continue;
             }
-            if (isTail) {
+            if (isTail || result.torn()) {
                 truncateTail(fileSystem, segment.file(), result);
             }
             lastPosition = result.lastPosition();
@@ -79,7 +81,7 @@ final class LogRecovery {
     private static void truncateTail(FileSystem fileSystem, Path file, RaftSegmentScanner.Result result)
             throws IOException {
         if (result.torn()) {
-            LOG.warn("Truncating the torn tail of {} after {}", file, result.lastPosition());
+            LOG.warn("Truncating the torn or obsolete tail of {} after {}", file, result.lastPosition());
         }
         try (FileHandle handle = fileSystem.openFile(file, FileSystem.OpenMode.BUFFERED)) {
             handle.truncate(result.validSize());

@@ -37,15 +37,19 @@ final class RaftSegmentScanner {
 
     private RaftSegmentScanner() {}
 
-    /** @throws MalformedDataException if the damage is not confined to the tail */
-    static Result scanSegment(Path file, long startIndex) throws IOException {
+    /**
+     * Ignores all that follows the entry at {@code endIndex}.
+     *
+     * @throws MalformedDataException if the damage is not confined to the tail
+     */
+    static Result scanSegment(Path file, long startIndex, long endIndex) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         boolean hasHeader = bytes.length >= HEADER.limit() && HEADER.equals(ByteBuffer.wrap(bytes, 0, HEADER.limit()));
         int validSize = hasHeader ? HEADER.limit() : 0;
         Position lastPosition = Position.NONE;
         long nextIndex = startIndex;
         Frame frame = hasHeader ? parseFrame(bytes, validSize) : null;
-        while (frame != null && frame.position().index() == nextIndex) {
+        while (frame != null && frame.position().index() == nextIndex && nextIndex <= endIndex) {
             lastPosition = frame.position();
             validSize = frame.endOffset();
             nextIndex++;
@@ -54,7 +58,7 @@ final class RaftSegmentScanner {
         boolean torn = false;
         for (int offset = validSize; offset < bytes.length; offset++) {
             torn |= bytes[offset] != 0;
-            if (isLaterFrame(bytes, offset, nextIndex)) {
+            if (nextIndex <= endIndex && isLaterFrame(bytes, offset, nextIndex)) {
                 throw new MalformedDataException(
                         file + " is corrupt at offset " + validSize + ", before a valid entry at offset " + offset);
             }

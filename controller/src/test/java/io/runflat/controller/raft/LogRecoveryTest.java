@@ -85,6 +85,17 @@ class LogRecoveryTest {
         assertThat(overlapping).doesNotExist();
     }
 
+    /** Ratis truncates and renames a segment, and syncs only its successor and the directory. */
+    @Test
+    void repeatsTruncationThatPowerLossReverted() throws IOException {
+        byte[] retainedFrames = readFrames(writeSegment("log_0-4", 0, 4));
+        Path truncated = writeSegment("log_0-4", 0, 9);
+        writeSegment("log_inprogress_5", 5, 6);
+
+        assertThat(recoverLog(-1)).isEqualTo(new Position(TERM, 6));
+        assertThat(truncated).hasBinaryContent(retainedFrames);
+    }
+
     @Test
     void reportsIncompleteClosedSegment() throws IOException {
         writeSegment("log_0-4", 0, 3);
@@ -132,7 +143,7 @@ class LogRecoveryTest {
     private static byte[] readFrames(Path segment) throws IOException {
         return Arrays.copyOf(
                 Files.readAllBytes(segment),
-                RaftSegmentScanner.scanSegment(segment, 0).validSize());
+                RaftSegmentScanner.scanSegment(segment, 0, Long.MAX_VALUE).validSize());
     }
 
     private Path writeSegment(String name, long startIndex, long endIndex) throws IOException {
