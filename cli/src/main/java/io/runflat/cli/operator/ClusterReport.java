@@ -38,7 +38,7 @@ record ClusterReport(
         HEALTHY,
         /** Redundancy is reduced: a node, a directory or a replica is not working. */
         DEGRADED,
-        /** A partition refuses writes. */
+        /** A partition refuses writes, or no broker is serving. */
         UNAVAILABLE
     }
 
@@ -83,10 +83,13 @@ record ClusterReport(
                 && damaged.isEmpty()
                 && brokers.stream().allMatch(Broker::isHealthy)
                 && controllers.stream().allMatch(Controller::isHealthy);
+        boolean isAvailable = offline.isEmpty()
+                && belowMinIsr.isEmpty()
+                && image.brokers().values().stream().anyMatch(broker -> !broker.fenced());
         Health health = isRedundant ? Health.HEALTHY : Health.DEGRADED;
         return new ClusterReport(
                 clusterId,
-                offline.isEmpty() && belowMinIsr.isEmpty() ? health : Health.UNAVAILABLE,
+                isAvailable ? health : Health.UNAVAILABLE,
                 image.version(),
                 controllers,
                 brokers,

@@ -20,7 +20,7 @@ import picocli.CommandLine.Mixin;
             "1:No controller is active, or a node of a local cluster is not serving",
             OperatorCommand.USAGE_DESCRIPTION,
             "3:Degraded: a node, a directory or a replica is not working",
-            "4:Unavailable: a partition is offline or below min.insync.replicas"
+            "4:Unavailable: a partition is offline or below min.insync.replicas, or no broker is serving"
         })
 final class StatusCommand extends OperatorCommand {
     @Mixin
