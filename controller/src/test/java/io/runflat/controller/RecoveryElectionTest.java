@@ -43,6 +43,17 @@ class RecoveryElectionTest {
         assertThat(getPartition().forcedElectionEpoch()).isEqualTo(-1);
     }
 
+    /** Broker 1 was down during a DeleteRecords request, which does not change the log end. */
+    @Test
+    void electsHighestLogStartAmongEqualPositions() {
+        restartAllBrokers();
+        cluster.send(cluster.createAnswer(partitionId, 1, new LogPosition(0, 9), 0L));
+        cluster.send(cluster.createAnswer(partitionId, 2, new LogPosition(0, 8), 6L));
+        cluster.send(cluster.createAnswer(partitionId, 3, new LogPosition(0, 9), 5L));
+
+        assertThat(getPartition().leader()).isEqualTo(3);
+    }
+
     @Test
     void electsFromTwoIntactAnswersOnlyAfterTheWait() {
         restartAllBrokers();

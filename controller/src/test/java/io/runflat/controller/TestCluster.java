@@ -211,9 +211,14 @@ final class TestCluster {
     }
 
     ReportPositionsRequest createAnswer(PartitionId partitionId, int brokerId, LogPosition position) {
+        return createAnswer(partitionId, brokerId, position, null);
+    }
+
+    ReportPositionsRequest createAnswer(
+            PartitionId partitionId, int brokerId, LogPosition position, Long logStartOffset) {
         TestBroker broker = getBroker(brokerId);
         ReportPositionsRequest.Answer answer = new ReportPositionsRequest.Answer(
-                partitionId, getPartition(partitionId).leaderEpoch(), broker.directory.id, position);
+                partitionId, getPartition(partitionId).leaderEpoch(), broker.directory.id, position, logStartOffset);
         return new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer));
     }
 

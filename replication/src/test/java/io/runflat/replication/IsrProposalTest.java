@@ -9,6 +9,7 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -48,12 +49,13 @@ class IsrProposalTest {
     void admitsWipedFollowerOnlyWhenCommittedDataIsDurableOnIt() {
         cluster.commitValues(1, 2, 3);
         follower.crash();
+        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
+        cluster.commitIsr(1, 2);
+        cluster.proposals.clear();
         follower.fileSystem.wipeDisk();
         follower.start();
         follower.setDiskStalled(true);
-        assertThat(cluster.waitForProposal().isr()).containsExactly(1, 2);
-        cluster.proposals.clear();
-        cluster.commitIsr(1, 2);
+        cluster.publishImage();
         cluster.waitUntil(() -> follower.getLog().getEndOffset() == 3);
         cluster.scheduler.runForMs(1_500);
         assertThat(cluster.proposals).isEmpty();
@@ -102,6 +104,39 @@ class IsrProposalTest {
         cluster.publishImage();
         cluster.scheduler.runForMs(1_000);
         assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void admitsNoFollowerThatMissedADeletionOfRecords() {
+        cluster.commitValues(7, 8);
+        follower.fenced = true;
+        cluster.commitIsr(1, 2);
+        cluster.network.blockLink(leader.endpoint, follower.endpoint);
+        assertThat(deleteRecordsBelow(1)).isEqualTo(PartitionError.NONE);
+
+        follower.fenced = false;
+        cluster.publishImage();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.proposals).isEmpty();
+
+        cluster.network.unblockLink(leader.endpoint, follower.endpoint);
+        assertThat(cluster.waitForProposal().isr()).contains(3);
+        assertThat(follower.getLog().getStartOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void acknowledgesNoDeletionOfRecordsThatOnlyOneDiskHolds() {
+        cluster.commitValues(7, 8);
+        cluster.isolate(1);
+        cluster.commitIsr(1);
+
+        assertThat(deleteRecordsBelow(1)).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+    }
+
+    private PartitionError deleteRecordsBelow(long offset) {
+        CompletableFuture<PartitionError> result = new CompletableFuture<>();
+        leader.execute(() -> leader.getPartition().advanceLogStartOffset(offset, 1_000, result::complete));
+        return cluster.scheduler.runUntilComplete(result);
     }
 
     @Test

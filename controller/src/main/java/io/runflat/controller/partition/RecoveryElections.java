@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +35,24 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
 
-    /** On a tie, {@link Collections#max} keeps the first, which is the preferred replica. */
+    /**
+     * A replica that missed a deletion of records differs only in its log start. On a tie, {@link Collections#max} keeps
+     * the first, which is the preferred replica.
+     */
     private static final Comparator<Candidate> CANDIDATE_ORDER = Comparator.comparing(Candidate::position)
             .thenComparing(Candidate::intact)
+            .thenComparingLong(Candidate::logStartOffset)
             .thenComparing(Candidate::condition, Comparator.reverseOrder());
 
-    private record Answer(long brokerEpoch, DirectoryId directoryId, LogPosition position) {}
+    private record Answer(long brokerEpoch, DirectoryId directoryId, LogPosition position, long logStartOffset) {}
 
     private record Candidate(
-            int brokerId, DirectoryId directoryId, LogPosition position, boolean intact, ReplicaCondition condition) {}
+            int brokerId,
+            DirectoryId directoryId,
+            LogPosition position,
+            long logStartOffset,
+            boolean intact,
+            ReplicaCondition condition) {}
 
     private static final class Election {
         private final int leaderEpoch;
@@ -80,7 +90,12 @@ public final class RecoveryElections {
             }
             Election election = getElection(answer.partitionId(), partition);
             election.answers.put(
-                    request.brokerId(), new Answer(request.brokerEpoch(), answer.directoryId(), answer.position()));
+                    request.brokerId(),
+                    new Answer(
+                            request.brokerEpoch(),
+                            answer.directoryId(),
+                            answer.position(),
+                            Objects.requireNonNullElse(answer.logStartOffset(), 0L)));
             if (advanceElection(answer.partitionId(), election, 0)) {
                 elections.remove(answer.partitionId());
             }
@@ -136,7 +151,13 @@ public final class RecoveryElections {
                 ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, answer.directoryId());
                 boolean intact = answer.directoryId().equals(partition.getDirectoryId(brokerId));
                 if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
-                    candidates.add(new Candidate(brokerId, answer.directoryId(), answer.position(), intact, condition));
+                    candidates.add(new Candidate(
+                            brokerId,
+                            answer.directoryId(),
+                            answer.position(),
+                            answer.logStartOffset(),
+                            intact,
+                            condition));
                 }
             }
         }

@@ -5,6 +5,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.WireTag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's answers to recovery elections. The controller keeps them only in memory, so a broker repeats them while a
@@ -14,8 +15,16 @@ import java.util.List;
 public record ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer> answers)
         implements ControllerRequest<ReportPositionsRequest.Response> {
 
-    /** {@code position} is the log end after the replica applied {@code leaderEpoch}. */
-    public record Answer(PartitionId partitionId, int leaderEpoch, DirectoryId directoryId, LogPosition position) {}
+    /**
+     * @param position the log end after the replica applied {@code leaderEpoch}
+     * @param logStartOffset null from a broker that does not report it
+     */
+    public record Answer(
+            PartitionId partitionId,
+            int leaderEpoch,
+            DirectoryId directoryId,
+            LogPosition position,
+            @Nullable Long logStartOffset) {}
 
     public record Response(ControllerError error) {}
 

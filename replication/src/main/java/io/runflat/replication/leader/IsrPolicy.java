@@ -19,11 +19,19 @@ final class IsrPolicy {
     private final ReplicaSet replicaSet;
     private final IsrProposer proposer;
 
+    /** Covers every deletion of records that may be acknowledged. Unlike the log start, retention does not move it. */
+    private long admissionStartOffset;
+
     IsrPolicy(ReplicaState replica, ReplicaSet replicaSet, IsrProposer proposer) {
         this.replica = replica;
         this.shard = replica.getShard();
         this.replicaSet = replicaSet;
         this.proposer = proposer;
+        this.admissionStartOffset = replica.getLog().getStartOffset();
+    }
+
+    void requireStartOffset(long offset) {
+        admissionStartOffset = Math.max(admissionStartOffset, offset);
     }
 
     /** Returns whether enough ISR members are able to store a new write. */
@@ -90,6 +98,7 @@ final class IsrPolicy {
                 && follower.stream.getSession().getKind() != SessionKind.THROTTLED
                 && follower.reportedPartitionEpoch == replica.getInfo().partitionEpoch()
                 && follower.durableOffset >= follower.admissionOffset
+                && follower.durableStartOffset >= admissionStartOffset
                 && follower.receivedOffset >= replica.getLog().getCommittedOffset();
     }
 

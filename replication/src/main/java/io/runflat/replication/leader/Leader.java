@@ -171,6 +171,7 @@ public final class Leader {
             callback.accept(PartitionError.OFFSET_OUT_OF_RANGE);
             return;
         }
+        isrPolicy.requireStartOffset(offset);
         pendingLogStarts.addRequest(offset, shard.getTimeMs() + timeoutMs, callback);
         log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
         streams.scheduleSend(0);
@@ -180,6 +181,9 @@ public final class Leader {
     void onLogStartDurable(ReplicaProgress member, long startOffset) {
         member.durableStartOffset = Math.max(member.durableStartOffset, startOffset);
         pendingLogStarts.completeDurable(replicaSet);
+        if (!member.isRequired()) {
+            onFollowerReport(member);
+        }
     }
 
     public void onDurableAdvanced() {

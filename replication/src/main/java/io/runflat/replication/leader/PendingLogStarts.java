@@ -21,11 +21,7 @@ final class PendingLogStarts {
     }
 
     void completeDurable(ReplicaSet replicaSet) {
-        completeMatching(
-                request -> replicaSet.getReplicas().stream()
-                        .filter(ReplicaProgress::isRequired)
-                        .allMatch(replica -> replica.durableStartOffset >= request.startOffset()),
-                PartitionError.NONE);
+        completeMatching(request -> replicaSet.isStartOffsetDurable(request.startOffset()), PartitionError.NONE);
     }
 
     void failExpired(long nowMs) {

@@ -81,6 +81,18 @@ final class ReplicaSet {
         return findDurableOffset(minInsyncReplicas, false) >= highWatermark;
     }
 
+    /** Returns whether neither an election nor a recovery election can lower the log start below {@code offset}. */
+    boolean isStartOffsetDurable(long offset) {
+        int copyCount = 0;
+        for (ReplicaProgress replica : replicas) {
+            if (replica.isRequired() && replica.durableStartOffset < offset) {
+                return false;
+            }
+            copyCount += replica.inIsr ? 1 : 0;
+        }
+        return copyCount >= minInsyncReplicas;
+    }
+
     /** Returns the highest offset that is durable on {@code copyCount} ISR members. Quadratic, but allocation-free. */
     private long findDurableOffset(int copyCount, boolean targetsOnly) {
         long highest = BEFORE_MARKER;

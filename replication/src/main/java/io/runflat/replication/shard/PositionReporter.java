@@ -64,6 +64,7 @@ final class PositionReporter {
                 replica.getId(),
                 replica.getInfo().leaderEpoch(),
                 replica.getDirectory().getId(),
-                replica.getLog().getEndPosition());
+                replica.getLog().getEndPosition(),
+                replica.getLog().getStartOffset());
     }
 }

@@ -80,7 +80,11 @@ final class StaleRequests {
     private void sendStaleAnswers(ReportPositionsRequest request) {
         List<Answer> answers = request.answers().stream()
                 .map(answer -> new Answer(
-                        answer.partitionId(), answer.leaderEpoch() - 1, answer.directoryId(), LogPosition.EMPTY))
+                        answer.partitionId(),
+                        answer.leaderEpoch() - 1,
+                        answer.directoryId(),
+                        LogPosition.EMPTY,
+                        answer.logStartOffset()))
                 .toList();
         cluster.sendThroughAnyBroker(
                 new ReportPositionsRequest(request.brokerId(), request.brokerEpoch(), answers), TIMEOUT_MS, _ -> {});
