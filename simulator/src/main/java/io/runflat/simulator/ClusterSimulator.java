@@ -14,6 +14,7 @@ import io.runflat.simulator.cluster.SimulationConfig;
 import io.runflat.simulator.fault.FaultInjector;
 import io.runflat.simulator.workload.AdminClient;
 import io.runflat.simulator.workload.ConsumerClient;
+import io.runflat.simulator.workload.LibrdkafkaProducer;
 import io.runflat.simulator.workload.OffsetClient;
 import io.runflat.simulator.workload.ProducerClient;
 import io.runflat.simulator.workload.SimulatedClient;
@@ -95,6 +96,7 @@ public final class ClusterSimulator {
     }
 
     private void addTopicClients(String topicName) {
+        clients.add(new LibrdkafkaProducer(cluster, history, topicName));
         for (int index = 0; index < cluster.getConfig().partitionsPerTopic(); index++) {
             clients.add(new ProducerClient(cluster, history, topicName, index, true));
             clients.add(new ProducerClient(cluster, history, topicName, index, false));
@@ -126,6 +128,7 @@ public final class ClusterSimulator {
         faults.endFaults();
         clients.forEach(SimulatedClient::beginFinishing);
         waitForProgress("recovery", this::findRecoveryProblems);
+        history.checkImplicitAcknowledgments();
 
         cluster.getBrokers().forEach(broker -> broker.shutDownGracefully(NO_RESTART_MS));
         waitForProgress(

@@ -30,8 +30,8 @@ final class BatchEncoding {
                 .writeLong(timestampMs)
                 .writeLong(timestampMs)
                 .writeLong(stream.getProducerId())
-                .writeShort(stream.isIdempotent() ? 0 : -1)
-                .writeInt(stream.isIdempotent() ? stream.getRecordCount() : -1)
+                .writeShort(stream.isIdempotent() ? stream.getProducerEpoch() : -1)
+                .writeInt(stream.isIdempotent() ? stream.getNextSequence() : -1)
                 .writeInt(recordCount);
         buffer.writeLong(SIGNATURE).writeInt(batchId).writeLong(SIGNATURE).writeInt(batchId);
         for (int index = buffer.writerIndex(); index < bytes.length; index++) {
@@ -39,6 +39,13 @@ final class BatchEncoding {
         }
         RecordBatches.setAttributesAndMaxTimestamp(buffer, 0, (short) 0, timestampMs);
         return bytes;
+    }
+
+    /** Encodes the same content with the stream's current epoch and next sequence. */
+    static byte[] reencodeBatch(ProducedBatch batch) {
+        int paddingSize = batch.bytes.length - RecordBatches.HEADER_SIZE - 2 * TAG_SIZE;
+        long timestampMs = RecordBatches.getMaxTimestamp(Unpooled.wrappedBuffer(batch.bytes), 0);
+        return encodeBatch(batch.id, batch.stream, batch.recordCount, paddingSize, timestampMs);
     }
 
     static int getBatchId(ByteBuf buffer, int index) {

@@ -4,6 +4,7 @@ import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,11 +17,18 @@ public final class BatchStream {
     private final PartitionId partitionId;
     private final long producerId;
     private final NavigableMap<Integer, Long> offsetsByBatchId = new TreeMap<>();
-    private int recordCount;
+    private short producerEpoch;
+    private int nextSequence;
 
     public BatchStream(PartitionId partitionId, long producerId) {
+        this(partitionId, producerId, (short) 0, 0);
+    }
+
+    public BatchStream(PartitionId partitionId, long producerId, short producerEpoch, int nextSequence) {
         this.partitionId = partitionId;
         this.producerId = producerId;
+        this.producerEpoch = producerEpoch;
+        this.nextSequence = nextSequence;
     }
 
     public PartitionId getPartitionId() {
@@ -35,13 +43,34 @@ public final class BatchStream {
         return producerId;
     }
 
-    /** The next sequence number. */
-    int getRecordCount() {
-        return recordCount;
+    short getProducerEpoch() {
+        return producerEpoch;
+    }
+
+    public int getNextSequence() {
+        return nextSequence;
+    }
+
+    /** Starts {@code newEpoch} at sequence 0 with {@code batches}. They keep their IDs, so a second commit is detected. */
+    public void renumberBatches(short newEpoch, List<ProducedBatch> batches) {
+        producerEpoch = newEpoch;
+        nextSequence = 0;
+        for (ProducedBatch batch : batches) {
+            batch.replaceBytes(BatchEncoding.reencodeBatch(batch));
+            addRecords(batch.recordCount);
+        }
     }
 
     void addRecords(int count) {
-        recordCount += count;
+        nextSequence += count;
+    }
+
+    /** Returns whether an offset between the committed neighbors of the batch holds a batch that nobody has seen. */
+    boolean hasUnknownOffsetsAround(int batchId, CommittedLog log) {
+        Map.Entry<Integer, Long> earlier = offsetsByBatchId.lowerEntry(batchId);
+        Map.Entry<Integer, Long> later = offsetsByBatchId.higherEntry(batchId);
+        return log.hasUnknownOffsets(
+                earlier == null ? 0 : earlier.getValue(), later == null ? log.getEndOffset() : later.getValue());
     }
 
     void recordCommit(int batchId, long offset) {

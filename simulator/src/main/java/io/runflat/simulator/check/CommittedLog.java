@@ -65,6 +65,14 @@ public final class CommittedLog {
         }
     }
 
+    /** {@code fromOffset} is a batch boundary, and {@code toOffset} is exclusive. */
+    boolean hasUnknownOffsets(long fromOffset, long toOffset) {
+        long knownCount = producedBatchesByOffset.subMap(fromOffset, toOffset).values().stream()
+                .mapToLong(batch -> batch.recordCount)
+                .sum();
+        return knownCount < toOffset - fromOffset;
+    }
+
     void recordFirstCommit(ProducedBatch batch, long baseOffset) {
         Map.Entry<Long, ProducedBatch> previous = producedBatchesByOffset.lowerEntry(baseOffset + batch.recordCount);
         if (previous != null) {

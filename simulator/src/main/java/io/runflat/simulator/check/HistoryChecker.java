@@ -3,6 +3,7 @@ package io.runflat.simulator.check;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicInfo;
@@ -28,6 +29,7 @@ public final class HistoryChecker {
 
     private final List<ProducedBatch> batches = new ArrayList<>();
     private final Map<PartitionId, CommittedLog> logs = new HashMap<>();
+    private final List<ProducedBatch> implicitlyAcknowledged = new ArrayList<>();
     private long acknowledgmentCount;
 
     public CommittedLog getLog(PartitionId partitionId) {
@@ -72,6 +74,27 @@ public final class HistoryChecker {
                 checkNotRefusedAndCommitted(batch);
             }
             default -> {}
+        }
+    }
+
+    /** Called when a client reports {@code batch} as delivered because a later one has succeeded. */
+    public void recordImplicitAcknowledgment(ProducedBatch batch) {
+        implicitlyAcknowledged.add(batch);
+    }
+
+    /**
+     * Called after the final reads, since only a read shows the offset of such a batch. One whose possible offsets were
+     * deleted unread cannot be checked.
+     */
+    public void checkImplicitAcknowledgments() {
+        for (ProducedBatch batch : implicitlyAcknowledged) {
+            if (batch.committedOffset == ProducedBatch.NOT_COMMITTED) {
+                checkPromise(
+                        batch.stream.hasUnknownOffsetsAround(batch.id, getLog(batch.stream.getPartitionId())),
+                        "P1: %s was acknowledged by the success of a later batch but is not committed",
+                        batch);
+                CodeProbes.recordHit("client.implicit_acknowledgment_unchecked");
+            }
         }
     }
 
@@ -166,11 +189,13 @@ public final class HistoryChecker {
         int size = RecordBatches.getSize(source, index);
         if (!partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
             ProducedBatch batch = batches.get(BatchEncoding.getBatchId(source, index));
-            ByteBuffer expected = ByteBuffer.wrap(batch.bytes).position(CONTENT_INDEX);
+            ByteBuffer content = source.nioBuffer(index + CONTENT_INDEX, size - CONTENT_INDEX);
             checkPromise(
                     batch.stream.getPartitionId().equals(partition.getId())
-                            && source.nioBuffer(index + CONTENT_INDEX, size - CONTENT_INDEX)
-                                    .equals(expected),
+                            && batch.encodings.stream()
+                                    .anyMatch(bytes -> ByteBuffer.wrap(bytes)
+                                            .position(CONTENT_INDEX)
+                                            .equals(content)),
                     "P2: offset %d of %s does not hold what was sent as %s",
                     baseOffset,
                     partition.getId(),

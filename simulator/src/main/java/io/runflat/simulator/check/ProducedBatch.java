@@ -2,7 +2,9 @@ package io.runflat.simulator.check;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /** A batch that a producer created, and what has been observed of it. IDs ascend in the order of creation. */
 public final class ProducedBatch {
@@ -11,8 +13,12 @@ public final class ProducedBatch {
     final int id;
     final BatchStream stream;
     final int recordCount;
-    final byte[] bytes;
     final BitSet durableBrokerIds = new BitSet();
+
+    /** One per producer epoch in which the batch was numbered. The last is {@link #bytes}. */
+    final List<byte[]> encodings = new ArrayList<>(1);
+
+    byte[] bytes;
     long committedOffset = NOT_COMMITTED;
     boolean refused;
 
@@ -21,6 +27,12 @@ public final class ProducedBatch {
         this.stream = stream;
         this.recordCount = recordCount;
         this.bytes = bytes;
+        encodings.add(bytes);
+    }
+
+    void replaceBytes(byte[] newBytes) {
+        bytes = newBytes;
+        encodings.add(newBytes);
     }
 
     public ByteBuf copyBytes() {

@@ -39,6 +39,7 @@ public final class SimulatedCluster {
     private final CommittedMetadata committedMetadata = new CommittedMetadata();
     private ClusterImage committedImage = ClusterImage.EMPTY;
     private final List<Consumer<ClusterImage>> imageListeners = new ArrayList<>();
+    private long lastConnectionId;
 
     public SimulatedCluster(SimulationScheduler scheduler, SimulationConfig config) {
         this.scheduler = scheduler;
@@ -90,6 +91,10 @@ public final class SimulatedCluster {
 
     public SimulationScheduler getScheduler() {
         return scheduler;
+    }
+
+    public long allocateConnectionId() {
+        return ++lastConnectionId;
     }
 
     public SimulationConfig getConfig() {

@@ -2,7 +2,9 @@ package io.runflat.simulator.workload;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.simulator.cluster.SimulatedBroker;
@@ -23,6 +25,7 @@ final class ClientConnection {
     private final SimulatedProcess process;
     private final Shard shard;
     private final PartitionId partitionId;
+    private final long id;
     private long lastRequestArrivalNanos;
     private long lastResponseArrivalNanos;
     private boolean closed;
@@ -34,6 +37,7 @@ final class ClientConnection {
         this.process = broker.getProcess();
         this.shard = shard;
         this.partitionId = partitionId;
+        this.id = cluster.allocateConnectionId();
     }
 
     /** Returns null if the broker is not serving. */
@@ -41,6 +45,21 @@ final class ClientConnection {
             SimulatedCluster cluster, SimulatedBroker broker, PartitionId partitionId) {
         Shards shards = broker.findShards();
         return shards == null ? null : new ClientConnection(cluster, broker, shards.getShard(partitionId), partitionId);
+    }
+
+    /** Returns {@code callback} with the ID of this connection. */
+    AppendCallback bindCallback(AppendCallback callback) {
+        return new AppendCallback() {
+            @Override
+            public void onAppendComplete(PartitionError error, long baseOffset) {
+                callback.onAppendComplete(error, baseOffset);
+            }
+
+            @Override
+            public long getConnectionId() {
+                return id;
+            }
+        };
     }
 
     PartitionId getPartitionId() {
@@ -65,12 +84,16 @@ final class ClientConnection {
 
     /** Runs {@code request} on the shard's loop. If the broker has no such replica, the connection closes instead. */
     void sendRequest(Consumer<Partition> request) {
+        sendRequest(request, () -> sendResponse(this::close));
+    }
+
+    void sendRequest(Consumer<Partition> request, Runnable missingReplicaAction) {
         lastRequestArrivalNanos = scheduleAfter(
                 lastRequestArrivalNanos,
                 () -> getLoop().execute(() -> {
                     Partition partition = shard.findPartition(partitionId);
                     if (partition == null) {
-                        sendResponse(this::close);
+                        missingReplicaAction.run();
                     } else {
                         request.accept(partition);
                     }

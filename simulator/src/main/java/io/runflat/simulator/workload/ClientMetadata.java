@@ -17,6 +17,7 @@ final class ClientMetadata {
     private final String topicName;
     private final int partitionIndex;
     private ClusterImage image = ClusterImage.EMPTY;
+    private boolean olderImageAllowed;
 
     ClientMetadata(SimulatedCluster cluster, String topicName, int partitionIndex) {
         this.cluster = cluster;
@@ -29,9 +30,10 @@ final class ClientMetadata {
     @Nullable
     ClientConnection openConnection(boolean anyReplica) {
         Shards shards = Randomness.pickElement(random, cluster.getBrokers()).findShards();
-        if (shards != null && shards.getImage().version() > image.version()) {
+        if (shards != null && isAcceptable(shards.getImage())) {
             image = shards.getImage();
         }
+        olderImageAllowed = false;
         TopicInfo topic = image.topicsByName().get(topicName);
         if (topic == null) {
             return null;
@@ -42,6 +44,17 @@ final class ClientMetadata {
                 ? null
                 : ClientConnection.connectTo(
                         cluster, cluster.getBroker(brokerId), new PartitionId(topic.id(), partitionIndex));
+    }
+
+    /** The next refresh may return to an older leader of the same topic. */
+    void allowOlderImageOnce() {
+        olderImageAllowed = true;
+    }
+
+    private boolean isAcceptable(ClusterImage candidate) {
+        TopicInfo topic = image.topicsByName().get(topicName);
+        return candidate.version() > image.version()
+                || (olderImageAllowed && topic != null && candidate.topics().get(topic.id()) != null);
     }
 
     @Override

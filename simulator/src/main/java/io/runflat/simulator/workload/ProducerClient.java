@@ -121,7 +121,7 @@ public final class ProducerClient extends SimulatedClient {
         int arrivalEpoch = partition.getInfo().leaderEpoch();
         boolean[] completed = {false};
         ByteBuf bytes = batch.copyBytes();
-        partition.append(bytes, 0, bytes.readableBytes(), timeoutMs, (error, baseOffset) -> {
+        partition.append(bytes, 0, bytes.readableBytes(), timeoutMs, target.bindCallback((error, baseOffset) -> {
             LOG.trace("Append of {} completed with {} at offset {}", batch, error, baseOffset);
             checkPromise(!completed[0], "Progress: the append of %s completed twice", batch);
             completed[0] = true;
@@ -137,7 +137,7 @@ public final class ProducerClient extends SimulatedClient {
                 }
                 handleResponse(target, batch, error, oldest, leaderEpoch);
             });
-        });
+        }));
         // The replica must not use the request's buffer after the call.
         bytes.setZero(0, bytes.capacity());
         checkPromise(

@@ -50,6 +50,15 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void rejectsImplicitAcknowledgmentOfMissingBatch() {
+        acknowledgeBatch(createBatch(2), 0);
+        history.recordImplicitAcknowledgment(createBatch(2));
+        acknowledgeBatch(createBatch(2), 2);
+
+        assertThatThrownBy(history::checkImplicitAcknowledgments).hasMessageStartingWith("P1");
+    }
+
+    @Test
     void rejectsCommitOfRefusedBatch() {
         ProducedBatch batch = createBatch(2);
         history.recordAppendResult(batch, PartitionError.NOT_ENOUGH_REPLICAS, -1);
