@@ -8,6 +8,7 @@ import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.history.ProducerTable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class IdempotenceTest {
@@ -154,6 +155,29 @@ class IdempotenceTest {
         }
 
         assertThat(sendAndWait(0, Integer.MAX_VALUE).baseOffset).isZero();
+    }
+
+    @Test
+    void unknownProducersMakeProgressWhenMoreRetryThanAreTracked() {
+        for (int attempt = 0; attempt < SequenceGaps.REQUIRED_ATTEMPT_COUNT; attempt++) {
+            LongStream.range(0, 1_500)
+                    .forEach(producerId -> cluster.getBroker(1).append(0, producerId, 0, 7));
+        }
+        cluster.scheduler.runForMs(100);
+
+        assertThat(cluster.getBroker(1).getLog().getEndOffset()).isPositive();
+    }
+
+    @Test
+    void sequenceErrorWaitsForTwoSeconds() {
+        sendAndWait(0, 0);
+        cluster.scheduler.runForMs(1_000);
+        assertRetriable(0, 2, 3);
+        cluster.scheduler.runForMs(1_900);
+        assertRetriable(0, 2, 1);
+        cluster.scheduler.runForMs(200);
+
+        assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     @Test

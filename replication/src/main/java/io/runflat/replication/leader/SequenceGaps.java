@@ -126,9 +126,18 @@ public final class SequenceGaps {
         attempts.lastTimeMs = nowMs;
         oldestBatches.putLast(producerId, attempts);
         if (oldestBatches.size() > MAX_TRACKED_PRODUCERS) {
-            oldestBatches.pollFirstEntry();
+            evictProducer(nowMs);
         }
         return attempts;
+    }
+
+    /** Evicting producers that still retry would let none of them reach the required count, so the newest waits instead. */
+    private void evictProducer(long nowMs) {
+        if (nowMs - oldestBatches.sequencedValues().getFirst().lastTimeMs >= REFUSAL_TIMEOUT_MS) {
+            oldestBatches.pollFirstEntry();
+        } else {
+            oldestBatches.pollLastEntry();
+        }
     }
 
     /** Sequences wrap to 0 after {@link Integer#MAX_VALUE}. */
