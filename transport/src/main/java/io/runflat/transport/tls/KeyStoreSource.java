@@ -135,6 +135,9 @@ final class KeyStoreSource {
 
     /** The JDK's PKCS12 provider also reads JKS. */
     private KeyStore loadBinaryStore() throws GeneralSecurityException, IOException {
+        if (bytes.length == 0) {
+            throw new KeyStoreException("the file is empty");
+        }
         KeyStore store = KeyStore.getInstance("PKCS12");
         store.load(new ByteArrayInputStream(bytes), password);
         return store;

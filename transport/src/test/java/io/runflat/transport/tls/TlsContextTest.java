@@ -85,6 +85,15 @@ class TlsContextTest {
                 .hasMessageStartingWith("Missing ssl.truststore.location");
     }
 
+    @Test
+    void reportsAnEmptyStoreFile() throws IOException {
+        settings.put(
+                "ssl.keystore.location",
+                Files.createFile(directory.resolve("node.pem")).toString());
+
+        assertThatThrownBy(this::loadContext).hasMessageEndingWith("node.pem: the file is empty");
+    }
+
     private TlsContext loadContext() throws IOException {
         return TlsContext.loadForListener(new TlsSettings(settings::get), ClientAuth.NONE);
     }
