@@ -44,3 +44,9 @@ at commit 733412d they failed only 0 and 1 of 2,000 seeds.
 | `IdempotenceTest`: a sequence gap is retriable once | As strict: each case names both exact errors, in order |
 | The bench retries the creation of a topic with a random name | As strict: only retriable errors are retried, before the measurement and within its timeout |
 | `LogReconciliationTest`, 1,500 to 15,000 records | Stricter: the same assertions on a longer catch-up |
+
+## The wiped follower in `IsrProposalTest`
+
+The test restarted the follower and then waited for its removal, but the leader often proposed that during the restart. It failed
+with 260 of 300 scheduler seeds. It now waits first, has the same assertions, and passes with all 300. Its author checked that it
+still fails with the mutation `admission-durable`.

@@ -52,7 +52,7 @@ the jump correction, five test cases fail.
 | Caveat | Reason |
 |---|---|
 | Groups cannot commit or fetch offsets while all disks are full | A retriable error, and no wrong answer. A fetch under the read lease would make "never older than acknowledged" depend on clock rates |
-| A placeholder lacks producer sequences | It needs damage to every copy of a range |
+| A placeholder lacks producer sequences | It needs damage to every copy of a range. [Fixed later](scrub-and-repair.md#producer-sequences-in-placeholders) |
 | An old disk within its last heartbeat, or an old controller disk, while a peer is down | The design accepts the timed recovery election and the witnesses |
 | Corruption stays latent for a scrub pass | A loss needs the same range damaged on the other disks |
 | Plaintext listeners, and metrics without authentication | They bind to loopback or stay closed by default |
@@ -69,3 +69,8 @@ the jump correction, five test cases fail.
 | The 200 ms wait in `ScrubTest` | It hid no loss, but left an immediate power loss untested. A second case has no wait, and must be undamaged after one pass with no repair |
 | `NettyTransportTest`'s handshake reply | Weaker: it skipped the four checksum bytes. It compares the whole frame again |
 | The simulator's scrub checks, and `CrashModelTest` | Stricter: only added conditions, and bit rot in more configurations |
+
+## Configuration files as people save them
+
+The three files in `deploy/`, a key store and a trust store were rewritten in 96 ways, such as other line ends, letter cases,
+quotes and scripts. None was misread. One rejection did not name its cause: an empty store gave `Tag number over 30 is not supported`.

@@ -70,3 +70,4 @@ In one shard of a fault run, the final read skipped to offset 10,272 after reten
 had ended, and leadership was returning to restarted brokers, whose segments have other boundaries. A leader sent the log start of
 its retention only together with appends, so an idle partition's followers never received it. It is now sent at once. Making
 retention wait for the followers would close the remaining round trip, but would let a slow follower keep a full disk full.
+[DeleteRecords](log-start.md) does wait.

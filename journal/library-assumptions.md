@@ -63,8 +63,17 @@ Left as is: a frame is a slice of a read buffer of up to 1 MiB, but only its own
 | Our directory sync completes before the flush index rises | Holds: it waits for the state machine's `flush` |
 | Truncation lowers the flush index | Holds: `TruncateLog` |
 | A ready leader has applied all earlier entries | Holds: `checkReady` runs when its first entry is applied |
-| A failed write stops the log | Holds, unless the task ends below the last written index. A failed truncation is then only logged |
-| A truncation is durable | Ratis does not sync the file. We rely on the next directory sync committing the journal; otherwise `LogRecovery` reports corruption and the member rebuilds |
+| A failed write stops the log | Holds, unless the task ends below the last written index. A failed truncation is then only logged, but the write that always follows fails an index assertion and closes the server |
+| A truncation is durable | Does not hold; see below |
+
+**Truncation.** `TruncateLog` deletes the later segments, shortens one file without a sync, and renames it to its new end index.
+The next entry goes to a new file, and our directory sync precedes its acknowledgment. So the names are durable by then, but the
+length is only on a file system that commits metadata in order. Removed entries could thus return in a closed segment. They were
+never replayed, so Raft's safety held: `LogRecovery` reported corruption. But the member then discarded a log with acknowledged
+entries, so one power loss could cost both followers their logs. Recovery now takes the end index from the name and truncates
+again (read; `LogRecoveryTest` builds that state, which no run has produced). Ratis has no callback between its truncation and
+its rename, so a sync could not close the window. A crash in the middle of the operation can still leave a gap or a short segment,
+and that member rebuilds from its peers.
 
 ## Linux
 

@@ -77,3 +77,30 @@ ended the process or left a read pending forever. With bounds on those fields, 3
 at 19 TB and 1,313 ms at 76 TB. Recovery formatted every segment's name to match it with the directory listing. Matching by
 the ID in the name gave 450, 598 and 930 ms. The listing stays, because it is what reveals a missing segment before the
 broker registers.
+
+## WAL and checkpoint
+
+A checkpoint started only after about 400 MiB of WAL, so a quiet broker could keep a corrupt frame for months, and a power loss
+would reveal such frames on all brokers at once. Scrubbing those files would need a reader that races with the writer and with
+recycling, and the cure for a finding would be a checkpoint anyway. So a checkpoint is now written every scrub interval. The
+cost: the operator does not learn of the damage.
+
+## Producer sequences in placeholders
+
+A leader with a placeholder did not recognize the retry of a lost batch in `RepairTest`, and saw a sequence gap. By the same rule,
+it would append the retry of a producer's first lost batch again, which a tail consumer has already read.
+
+| Option | Why not |
+|---|---|
+| Accept any sequence after a placeholder | It duplicates retries |
+| Send the whole producer table | It needs a new message and WAL entry, and the table cannot be truncated |
+| **List the remembered batches in the placeholder** | Chosen. Replay, checkpoints and truncation treat them as any batch, and a placeholder without the list stays valid |
+
+The list has at most five batches per producer. An older retry gets a sequence error instead of `DUPLICATE_SEQUENCE_NUMBER`.
+
+## Lost ranges in the offsets topic
+
+A coordinator with loaded state holds all that the range held, so it writes a snapshot and trims. Without that state, skipping by
+default was rejected: a missing offset makes a consumer with `auto.offset.reset=latest` skip records silently. DeleteRecords, the
+remedy for other topics, would also discard the intact snapshot below the range. A dynamic setting needs no restart, which would
+cost further coordinators their loaded state.

@@ -11,6 +11,10 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -134,6 +138,31 @@ class BrokerRecoveryIT {
         topic.appendValues(100, 0);
         topic.assertLogHasAcknowledgedValues();
         topic.waitUntilFullyReplicated();
+    }
+
+    /** Brokers 2 and 3 have the same log end in the recovery election, and broker 2 is preferred. */
+    @Test
+    void deletedRecordsDoNotReappearFromABrokerThatMissedTheDeletion() throws Exception {
+        CheckedTopic topic = new CheckedTopic(cluster, "trimmed");
+        TopicPartition partition = new TopicPartition("trimmed", 0);
+        JavaClients clients = new JavaClients(cluster.getBootstrapServers());
+        topic.appendValues(100, 0);
+        topic.waitUntilFullyReplicated();
+        cluster.stopNode(2);
+        try (Admin admin = clients.createAdmin()) {
+            admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(60)))
+                    .all()
+                    .get();
+        }
+
+        cluster.killAllNodes();
+        cluster.wipeDisk(1);
+        cluster.startAllNodes();
+        topic.waitUntilFullyReplicated();
+
+        try (KafkaConsumer<String, String> consumer = clients.createConsumerWithoutGroup()) {
+            assertThat(consumer.beginningOffsets(List.of(partition))).containsEntry(partition, 60L);
+        }
     }
 
     private void repeatWrites(String topic) throws Exception {

@@ -123,7 +123,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
 
     /**
      * @param bytesPerSecond the highest read rate of the scrub; 0 disables it
-     * @param intervalMs the shortest time between the starts of two passes, and the longest between two checkpoints
+     * @param intervalMs the shortest time between the starts of two passes; a healthy directory also checkpoints this often
      */
     public record Scrub(long bytesPerSecond, long intervalMs) {
         public static final Scrub DEFAULT = new Scrub(32L * MIB, TimeUnit.MINUTES.toMillis(10));

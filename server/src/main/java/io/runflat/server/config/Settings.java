@@ -129,7 +129,7 @@ final class Settings {
             BROKER,
             createLongRange(1_000, Integer.MAX_VALUE),
             StorageConfig.Scrub.DEFAULT.intervalMs(),
-            "The shortest time between the starts of two scrub passes. A restart starts or resumes one at once. Also the longest time between two checkpoints.");
+            "The shortest time between the starts of two scrub passes. A restart starts or resumes one at once. A healthy directory also writes a checkpoint this often.");
     static final Setting<Long> QUEUED_MAX_REQUEST_BYTES = define(
             "queued.max.request.bytes",
             BROKER,
