@@ -159,6 +159,12 @@ public final class LoadOptions {
     long replayFetchBytes = Units.MIB;
 
     @Option(
+            names = "--replay-consumers",
+            paramLabel = "N",
+            description = "Consumers that share the replay's partitions (default: 1).")
+    int replayConsumerCount = 1;
+
+    @Option(
             names = "--window",
             paramLabel = "WINDOW",
             converter = TimeWindow.Converter.class,
@@ -204,6 +210,7 @@ public final class LoadOptions {
         checkRange("--groups", groupCount, 0, 100);
         checkRange("--group-members", getMemberCount(), 1, getShardPartitionCount());
         checkRange("--replay-fetch-size", replayFetchBytes, 1, Units.GIB);
+        checkRange("--replay-consumers", replayConsumerCount, 1, getShardPartitionCount());
         checkRange("--churn-topics", churnTopicCount, 0, 100);
         for (String replicas : replicaAssignment) {
             if (!replicas.matches("\\d{1,9}(:\\d{1,9})*")) {

@@ -135,7 +135,7 @@ final class TimedActivities implements AutoCloseable {
         try (LogReader reader = new LogReader(
                 "replay", context.clients(), context.history(), admin.fetchStartOffsets(), admin.fetchEndOffsets())) {
             FaultWindow window = context.windows().openWindow("replay", List.of(), clock.getNowNs());
-            reader.startReading(1, context.options().replayFetchBytes);
+            reader.startReading(context.options().replayConsumerCount, context.options().replayFetchBytes);
             Waits.waitUntil(
                     Duration.ofNanos(clock.getMeasurementEndNs() - clock.getNowNs()),
                     () -> reader.countRemaining() == 0);
