@@ -35,11 +35,6 @@ public final class IoScheduler {
     private static final long WINDOW_NANOS = 500_000_000;
     private static final double MIN_READ_RATE = 16e6;
 
-    /** Reads start at this rate and at most double per window, because their code competes with the loops until compiled. */
-    private static final double SLOW_START_READ_RATE = 64e6;
-
-    private static final double SLOW_START_END_RATE = 200e6;
-
     private static final double MIN_WRITE_RATE = 48e6;
     private static final double WRITE_RATE_PER_WAL_RATE = 1.5;
     private static final double MAX_INTERVAL_FACTOR = 4;
@@ -129,7 +124,7 @@ public final class IoScheduler {
         advanceWindow(nowNanos);
         int cost = Math.max(sizeBytes, OPERATION_COST);
         readCosts.addAmount(cost);
-        double rate = Math.min(getReadRateLimit(nowNanos), getSlowStartLimit());
+        double rate = getReadRateLimit(nowNanos);
         long startNanos = Math.max(nextReadNanos, nowNanos);
         nextReadNanos = startNanos + (long) (cost / rate * NANOS_PER_SECOND);
         return startNanos - nowNanos;
@@ -161,12 +156,6 @@ public final class IoScheduler {
         } else if (commitCounts.getPeakRate(elapsedNanos) > MIN_COMMIT_RATE_FOR_BACKOFF) {
             intervalFactor = Math.min(MAX_INTERVAL_FACTOR, intervalFactor * 1.5);
         }
-    }
-
-    private double getSlowStartLimit() {
-        return readCosts.rate >= SLOW_START_END_RATE
-                ? Double.POSITIVE_INFINITY
-                : Math.max(SLOW_START_READ_RATE, 2 * readCosts.rate);
     }
 
     /** A cubic curve, as in TCP CUBIC: it climbs quickly to a plateau below the saturating rate, then probes beyond it. */

@@ -38,6 +38,7 @@ final class ColdCache {
 
     private final DirectoryServices services;
     private final EventLoop loop;
+    private final ColdReadPacer pacer;
     private final long capacityBytes;
 
     /** Both in order of last use. Consumed windows are evicted first. */
@@ -46,12 +47,14 @@ final class ColdCache {
     private final SequencedSet<Window> consumedWindows = new LinkedHashSet<>();
     private final Queue<Runnable> queuedQueries = new ArrayDeque<>();
     private int runningCount;
+    private boolean waitingForPacer;
     private long usedBytes;
     private long tickTimeMs;
 
-    ColdCache(DirectoryServices services, EventLoop loop, long capacityBytes) {
+    ColdCache(DirectoryServices services, EventLoop loop, ColdReadPacer pacer, long capacityBytes) {
         this.services = services;
         this.loop = loop;
+        this.pacer = pacer;
         this.capacityBytes = capacityBytes;
         this.tickTimeMs = loop.getClock().getMonotonicMs();
     }
@@ -74,16 +77,7 @@ final class ColdCache {
     void submitQuery(
             Segment segment, EpochHistory epochs, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
         services.scrubPacer().recordForegroundRead();
-        queuedQueries.add(() -> services.segmentReader()
-                .submitQuery(
-                        segment,
-                        epochs,
-                        query.get(),
-                        result -> loop.execute(() -> {
-                            runningCount--;
-                            callback.accept(result);
-                            startQueuedQueries();
-                        })));
+        queuedQueries.add(() -> startQuery(segment, epochs, query.get(), callback));
         startQueuedQueries();
     }
 
@@ -127,9 +121,34 @@ final class ColdCache {
     }
 
     private void startQueuedQueries() {
-        while (runningCount < MAX_RUNNING_QUERIES && !queuedQueries.isEmpty()) {
-            runningCount++;
-            queuedQueries.remove().run();
+        while (!waitingForPacer && runningCount < MAX_RUNNING_QUERIES && !queuedQueries.isEmpty()) {
+            long waitNanos = pacer.getWaitNanos();
+            if (waitNanos == 0) {
+                queuedQueries.remove().run();
+            } else {
+                waitingForPacer = true;
+                loop.scheduleNanos(waitNanos, () -> {
+                    waitingForPacer = false;
+                    startQueuedQueries();
+                });
+            }
         }
+    }
+
+    private void startQuery(Segment segment, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
+        runningCount++;
+        if (query instanceof SegmentQuery.ReadBatches read) {
+            pacer.recordRead(Math.min(read.sizeBytes(), segment.batchBytes()));
+        }
+        services.segmentReader()
+                .submitQuery(
+                        segment,
+                        epochs,
+                        query,
+                        result -> loop.execute(() -> {
+                            runningCount--;
+                            callback.accept(result);
+                            startQueuedQueries();
+                        }));
     }
 }

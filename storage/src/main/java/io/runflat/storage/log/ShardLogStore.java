@@ -38,6 +38,7 @@ public final class ShardLogStore implements LogStore {
     final Scrubber scrubber;
 
     private final DirectoryStatus status;
+    private final ColdReadPacer coldReadPacer;
     private final ExpirationClock expirationClock;
     private final ProducerExpirer producerExpirer;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
@@ -59,9 +60,11 @@ public final class ShardLogStore implements LogStore {
         this.memory = memory;
         this.submitter = new WalSubmitter(loop, services.walWriter());
         this.flusher = new SegmentFlusher(this, config);
+        this.coldReadPacer = new ColdReadPacer(loop, submitter::getStallNanos);
         this.coldCache = new ColdCache(
                 services,
                 loop,
+                coldReadPacer,
                 config.memory().getColdCacheBytes() / memory.getBudget().getShardCount());
         this.tickTimeMs = loop.getClock().getMonotonicMs();
         this.lastRetentionMs = tickTimeMs;
@@ -219,6 +222,7 @@ public final class ShardLogStore implements LogStore {
 
     private void runTick() {
         if (status.isStopped()) {
+            coldReadPacer.setAppendRate(0);
             return;
         }
         loop.scheduleMs(config.timing().tickMs(), this::runTick);
@@ -230,6 +234,7 @@ public final class ShardLogStore implements LogStore {
         flusher.relieveMemory(logs.values());
         scrubber.runTick();
         if (tickTimeMs - lastRetentionMs >= config.timing().retentionCheckMs()) {
+            coldReadPacer.setAppendRate(1000.0 * submitter.takeSubmittedBytes() / (tickTimeMs - lastRetentionMs));
             lastRetentionMs = tickTimeMs;
             applyRetention();
             producerExpirer.publishCount(logs.values());

@@ -41,28 +41,8 @@ final class IoSchedulerTest {
         assertThat(readBytes / spareBytes).as("share of the spare bandwidth").isGreaterThan(0.7);
     }
 
-    /** Reads at most 1 MiB per ms, and returns the count. */
-    private int readFor(long durationMs) {
-        int readCount = 0;
-        for (long endMs = simulation.getNowMs() + durationMs; simulation.getNowMs() < endMs; readCount++) {
-            simulation.runForMs(Math.max(1, scheduler.reserveRead(MIB) / MILLISECOND));
-        }
-        return readCount;
-    }
-
-    @Test
-    void readsStartSlowlyAfterEachIdlePeriod() {
-        for (int round = 0; round < 2; round++) {
-            assertThat(readFor(500)).isBetween(28, 36);
-            readFor(1_600);
-            assertThat(readFor(500)).isEqualTo(500);
-            simulation.runForMs(10_000);
-        }
-    }
-
     @Test
     void oneStallDoesNotLimitReads() {
-        readFor(2_000);
         for (int index = 0; index < 1_000; index++) {
             simulation.runForMs(1);
             scheduler.reserveRead(MIB);
