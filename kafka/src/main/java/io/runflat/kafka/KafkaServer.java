@@ -1,4 +1,5 @@
 package io.runflat.kafka;
+import io.runflat.kafka.network.ConnectionPacer;
 
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
@@ -54,6 +55,7 @@ public final class KafkaServer implements AutoCloseable {
     private static final long THREAD_IDLE_SECONDS = 30;
 
     private final Shards shards;
+    private final List<ConnectionPacer> pacers;
     private final ApiRegistry registry = new ApiRegistry();
     private final RequestMetrics metrics = new RequestMetrics();
     private final ConnectionLimits limits;
@@ -92,6 +94,7 @@ public final class KafkaServer implements AutoCloseable {
             RequestHeap requestHeap) {
         Decompressors.loadCodecs();
         this.shards = shards;
+        this.pacers = shards.getShards().stream().map(shard -> new ConnectionPacer(shard.getLoop())).toList();
         this.limits = new ConnectionLimits(
                 config.maxRequestBytes(),
                 config.idleTimeoutMs(),
@@ -137,7 +140,7 @@ public final class KafkaServer implements AutoCloseable {
             return;
         }
         channel.pipeline()
-                .addLast(new ClientConnection(channel, listenerName, shard, registry, limits, session, metrics));
+                .addLast(new ClientConnection(channel, listenerName, shard, registry, limits, session, metrics, pacers.get(shardIndex)));
         channels.add(channel);
     }
 

@@ -1,4 +1,5 @@
 package io.runflat.kafka;
+import java.util.stream.Stream;
 
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createFetch;
@@ -47,6 +48,28 @@ class ConnectionTest {
         assertThat(refusal.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
         assertThat(refusal.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion()).isEqualTo((short) 5);
         assertServes(client);
+    }
+
+    @Test
+    void pacesABurstOfNewConnectionsButNotTheEstablishedOnes() {
+        for (int i = 0; i < 300; i++) {
+            broker.connectClient();
+        }
+        TestClient last = broker.connectClient();
+        last.sendRequest(new ApiVersionsRequestData(), 0);
+
+        assertServes(client);
+        assertThat(last.hasResponseWithin(200)).isFalse();
+        assertThat(last.hasResponseWithin(100)).isTrue();
+    }
+
+    @Test
+    void skipsNewConnectionsThatCloseWhileTheyWait() {
+        Stream.generate(broker::connectClient).limit(300).toList().forEach(waiting -> waiting.channel.finishAndReleaseAll());
+        TestClient last = broker.connectClient();
+        last.sendRequest(new ApiVersionsRequestData(), 0);
+
+        assertThat(last.hasResponseWithin(10)).isTrue();
     }
 
     @Test

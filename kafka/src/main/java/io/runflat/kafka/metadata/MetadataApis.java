@@ -1,4 +1,5 @@
 package io.runflat.kafka.metadata;
+import java.util.concurrent.ConcurrentHashMap;
 
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.api.AccessRule;
@@ -35,6 +36,7 @@ public final class MetadataApis implements ApiFamily {
     private final KafkaServerConfig config;
     private final Shards shards;
     private final TopicAutoCreator autoCreator;
+    private final Map<String, TopicDescriber> describersByListener = new ConcurrentHashMap<>();
 
     public MetadataApis(KafkaServerConfig config, Shards shards, ControllerChannel controller) {
         this.config = config;
@@ -86,7 +88,7 @@ public final class MetadataApis implements ApiFamily {
                             .setRack(broker.rack()));
         }
         Permissions permissions = context.getPermissions();
-        TopicDescriber describer = new TopicDescriber(image, brokers);
+        TopicDescriber describer = describersByListener.compute(context.getListenerName(), (_, cached) -> cached != null && cached.describesImage(image) ? cached : new TopicDescriber(image, brokers));
         // Version 0 has no null array, and an empty one means all topics.
         if (request.topics() == null || (request.topics().isEmpty() && context.getVersion() == 0)) {
             image.topicsByName().values().stream()

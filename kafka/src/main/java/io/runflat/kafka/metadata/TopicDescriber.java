@@ -1,4 +1,7 @@
 package io.runflat.kafka.metadata;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import io.runflat.common.TopicId;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
@@ -15,26 +18,42 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Describes topics of one image to the clients of one listener. It reuses the image's lists while all replicas are up. */
+/**
+ * Describes topics of one image to the clients of one listener. Responses share each topic's partition list, because
+ * thousands of clients ask for the same one after a reconnect or an election. Thread-safe.
+ */
 final class TopicDescriber {
     private final Int2ObjectHashMap<BrokerInfo> liveBrokers = new Int2ObjectHashMap<>();
+    private final Map<TopicId, List<MetadataResponsePartition>> partitionsByTopic = new ConcurrentHashMap<>();
+    private final ClusterImage image;
 
     TopicDescriber(ClusterImage image, List<BrokerAddress> addresses) {
+        this.image = image;
         addresses.forEach(
                 address -> liveBrokers.put(address.id(), image.brokers().get(address.id())));
     }
 
+    @SuppressWarnings("ReferenceEquality") // Each change of the metadata creates an image.
+    boolean describesImage(ClusterImage other) {
+        return image == other;
+    }
+
+    /** The caller must not modify the result's partitions. */
     MetadataResponseTopic describeTopic(TopicInfo topic) {
+        return new MetadataResponseTopic()
+                .setName(topic.name())
+                .setTopicId(TopicReference.convertToUuid(topic.id()))
+                .setIsInternal(topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
+                .setPartitions(partitionsByTopic.computeIfAbsent(topic.id(), _ -> describePartitions(topic)));
+    }
+
+    private List<MetadataResponsePartition> describePartitions(TopicInfo topic) {
         List<MetadataResponsePartition> partitions =
                 new ArrayList<>(topic.partitions().size());
         for (PartitionInfo partition : topic.partitions()) {
             partitions.add(describePartition(partition).setPartitionIndex(partitions.size()));
         }
-        return new MetadataResponseTopic()
-                .setName(topic.name())
-                .setTopicId(TopicReference.convertToUuid(topic.id()))
-                .setIsInternal(topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
-                .setPartitions(partitions);
+        return partitions;
     }
 
     private MetadataResponsePartition describePartition(PartitionInfo info) {

@@ -35,6 +35,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final ConnectionLimits limits;
     private final ClientSession session;
     private final RequestMetrics metrics;
+    private final ConnectionPacer pacer;
     private final RequestFrameDecoder.SizeRange requestSizes;
     private final RequestFrameDecoder frames;
     private final ResponseQueue responses;
@@ -48,6 +49,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private @Nullable ScheduledTask timeoutCheck;
 
+    private boolean started;
     private boolean memoryRetryScheduled;
     private boolean unmuteScheduled;
     private boolean closed;
@@ -59,7 +61,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             ApiRegistry registry,
             ConnectionLimits limits,
             ClientSession session,
-            RequestMetrics metrics) {
+            RequestMetrics metrics, ConnectionPacer pacer) {
+        this.pacer = pacer;
         this.metrics = metrics;
         this.channel = channel;
         this.listenerName = listenerName;
@@ -95,11 +98,18 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void handlerAdded(ChannelHandlerContext context) {
         // Large reads let a whole Produce request arrive in one buffer, which is then used without a copy.
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 * 1024, 1 << 20));
+        pacer.addConnection(this);
+    }
+
+    /** The timeouts exclude the wait for this call. */
+    void startDispatching() {
+        started = true;
         recordActivity();
         timeoutCheck = shard.getLoop().schedulePeriodic(timeouts.getCheckIntervalMs(), this::checkTimeouts);
         if (!session.isAuthenticated()) {
             shard.getLoop().scheduleMs(session.getLimits().authenticationTimeoutMs(), this::checkAuthentication);
         }
+        dispatchRequests();
     }
 
     @Override
@@ -213,6 +223,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean canDispatch() {
+        if (!started) {
+            return false;
+        }
         if (!session.isAuthenticated() || session.hasExchange()) {
             return responses.isEmpty() && responses.hasCapacity();
         }
@@ -346,6 +359,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private void releaseResources() {
         closed = true;
+        pacer.removeConnection(this);
         if (timeoutCheck != null) {
             timeoutCheck.cancel();
         }

@@ -42,6 +42,8 @@ public record ClientSecurity(
 
     /** The form in which ACLs hold an address: canonical, and without an IPv6 scope. */
     public static String formatHost(InetAddress address) {
-        return address.getHostAddress().replaceFirst("%.*", "");
+        String host = address.getHostAddress();
+        int scopeIndex = host.indexOf('%');
+        return scopeIndex < 0 ? host : host.substring(0, scopeIndex);
     }
 }

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Binds a node's listeners, with TLS where it is configured. A node without TLS starts no thread here. */
 final class ListenerBinder {
     private static final Logger LOG = LoggerFactory.getLogger(ListenerBinder.class);
+    private static final int TLS_ACCEPTS_PER_MS = 1;
 
     private final NodeSecurity security;
     private final ByteBufAllocator allocator;
@@ -57,7 +58,7 @@ final class ListenerBinder {
         }
         TlsAcceptor acceptor = new TlsAcceptor(context, security.getHandshakeTimeoutMs(), connectionLoops, initializer);
         SocketListener.bind(
-                endpoint, acceptorLoop, handshakeLoops, allocator, admission.apply(acceptor::acceptChannel));
+                endpoint, acceptorLoop, handshakeLoops, TLS_ACCEPTS_PER_MS, allocator, admission.apply(acceptor::acceptChannel));
         LOG.info(
                 "Listener {} uses TLS with the {} provider; its certificate expires at {}",
                 name,

@@ -19,13 +19,15 @@ import org.slf4j.LoggerFactory;
 /**
  * A listening socket that spreads its connections over event loops, round robin.
  *
- * <p>Each loop gets at most 1,000 new connections per second, and the rest wait in the kernel's backlog. Thousands in
- * one turn of a loop would delay every step of the established connections by the first requests of all the new ones.
+ * <p>Each loop gets new connections at a limited rate, so that setting them up does not fill its turns. The rest wait in
+ * the kernel's backlog.
  */
 public final class SocketListener implements AutoCloseable {
+    /** Registering a connection takes tens of microseconds. */
+    private static final int DEFAULT_ACCEPTS_PER_LOOP_AND_MS = 8;
+
     private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
     private static final long ACCEPT_BACKOFF_MS = 1_000;
-    private static final int MAX_CONNECTIONS_PER_LOOP_AND_WINDOW = 4;
     private static final long ACCEPT_WINDOW_MS = 4;
 
     private final Channel serverChannel;
@@ -46,6 +48,18 @@ public final class SocketListener implements AutoCloseable {
             ByteBufAllocator allocator,
             Consumer<Channel> initializer)
             throws IOException {
+        return bind(endpoint, acceptorLoop, connectionLoops, DEFAULT_ACCEPTS_PER_LOOP_AND_MS, allocator, initializer);
+    }
+
+    /** For an {@code initializer} that starts expensive work, such as a TLS handshake. */
+    public static SocketListener bind(
+            Endpoint endpoint,
+            NettyEventLoop acceptorLoop,
+            List<NettyEventLoop> connectionLoops,
+            int acceptsPerLoopAndMs,
+            ByteBufAllocator allocator,
+            Consumer<Channel> initializer)
+            throws IOException {
         InetSocketAddress address = endpoint.host().isEmpty()
                 ? new InetSocketAddress(endpoint.port())
                 : new InetSocketAddress(endpoint.host(), endpoint.port());
@@ -54,7 +68,7 @@ public final class SocketListener implements AutoCloseable {
         }
         Channel channel = NettyEventLoop.createServerChannel();
         channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        channel.pipeline().addLast(new Acceptor(acceptorLoop, connectionLoops, allocator, initializer));
+        channel.pipeline().addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerLoopAndMs, allocator, initializer));
         acceptorLoop.getNettyLoop().register(channel).syncUninterruptibly();
         ChannelFuture result = channel.bind(address).awaitUninterruptibly();
         if (!result.isSuccess()) {
@@ -85,17 +99,19 @@ public final class SocketListener implements AutoCloseable {
         private final NettyEventLoop acceptorLoop;
         private final List<NettyEventLoop> connectionLoops;
         private final ChannelInitializer<Channel> channelInitializer;
+        private final long maxWindowConnectionCount;
         private int nextLoopIndex;
         private int windowConnectionCount;
         private boolean backingOff;
 
         Acceptor(
                 NettyEventLoop acceptorLoop,
-                List<NettyEventLoop> connectionLoops,
+                List<NettyEventLoop> connectionLoops, int acceptsPerLoopAndMs,
                 ByteBufAllocator allocator,
                 Consumer<Channel> initializer) {
             this.acceptorLoop = acceptorLoop;
             this.connectionLoops = List.copyOf(connectionLoops);
+            this.maxWindowConnectionCount = ACCEPT_WINDOW_MS * acceptsPerLoopAndMs * connectionLoops.size();
             this.channelInitializer = new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
@@ -123,8 +139,7 @@ public final class SocketListener implements AutoCloseable {
         }
 
         private void updateAutoRead(ChannelHandlerContext context) {
-            int maxConnectionCount = MAX_CONNECTIONS_PER_LOOP_AND_WINDOW * connectionLoops.size();
-            context.channel().config().setAutoRead(!backingOff && windowConnectionCount < maxConnectionCount);
+            context.channel().config().setAutoRead(!backingOff && windowConnectionCount < maxWindowConnectionCount);
         }
 
         /** Accepting fails at the file descriptor limit, and the socket stays readable, so a retry would spin. */
