@@ -146,6 +146,18 @@ class FencingTest {
     }
 
     @Test
+    void reportsFailedDirectoryWithoutWaitingForATick() {
+        for (int brokerId = 1; brokerId <= 2; brokerId++) {
+            TestDirectory directory = cluster.getBroker(brokerId).directory;
+            cluster.scheduler.runForMs(65);
+            directory.health = DirectoryHealth.FAILED;
+            directory.failureListener.run();
+            cluster.scheduler.runForMs(10);
+            assertThat(getPartition().leader()).isEqualTo(brokerId + 1);
+        }
+    }
+
+    @Test
     void admitsDegradedReplicaOnlyIfWritesWouldBeRefusedWithoutIt() {
         cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
         cluster.waitUntil(() -> getPartition().isr().size() == 2, 100);

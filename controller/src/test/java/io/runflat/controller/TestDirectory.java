@@ -20,6 +20,7 @@ final class TestDirectory implements DataDirectory {
     long metadataVersion;
     long durableSequence;
     boolean started;
+    Runnable failureListener = () -> {};
 
     TestDirectory(RandomGenerator random) {
         this.random = random;
@@ -69,6 +70,11 @@ final class TestDirectory implements DataDirectory {
     @Override
     public DirectoryHealth getHealth() {
         return health;
+    }
+
+    @Override
+    public void addFailureListener(Runnable listener) {
+        failureListener = listener;
     }
 
     @Override

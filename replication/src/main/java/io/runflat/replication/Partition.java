@@ -32,7 +32,7 @@ public interface Partition {
      */
     boolean isLeadershipConfirmed();
 
-    /** Returns whether a handover is about to make this replica the leader, so that a request should wait briefly. */
+    /** Returns whether an imminent election may make this replica the leader, so that a request should wait briefly. */
     boolean isLeadershipExpected();
 
     /**

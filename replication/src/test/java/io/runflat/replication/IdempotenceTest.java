@@ -87,6 +87,31 @@ class IdempotenceTest {
     }
 
     @Test
+    void heldBatchWaitsForPredecessorThatNeedsACommitAndARoundTrip() {
+        sendAndWait(0, 0);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        send(0, 1);
+        AppendResult early = send(0, 3);
+        cluster.scheduler.runForMs(80);
+
+        send(0, 2);
+        assertThat(cluster.waitForResult(early).baseOffset).isEqualTo(3);
+    }
+
+    @Test
+    void heldBatchIsRefusedOnceItDelaysTheResponseToARetry() {
+        sendAndWait(0, 0);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        AppendResult early = send(0, 3);
+        cluster.scheduler.runForMs(40);
+        assertThat(early.isDone()).isFalse();
+
+        send(0, 1);
+        cluster.scheduler.runForMs(5);
+        assertThat(early.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
     void heldBatchIsRefusedWhenLeadershipEnds() {
         sendAndWait(0, 0);
         cluster.electLeader(2, List.of(1, 2, 3));

@@ -255,6 +255,21 @@ class IsrProposalTest {
     }
 
     @Test
+    void followersHoldAppendsBrieflyIfTheirLeaderAppliesAnElectionFirst() {
+        cluster.electLeader(2, List.of(2, 3), 1);
+        AppendResult onSuccessor = cluster.getBroker(2).append(7);
+        AppendResult onFollower = follower.append(8);
+        cluster.scheduler.runForMs(100);
+        assertThat(onFollower.isDone()).isFalse();
+
+        cluster.publishImage(2);
+        cluster.scheduler.runForMs(120);
+        assertThat(onFollower.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.publishImage();
+        assertThat(cluster.waitForResult(onSuccessor).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
     void resumesAppendsWhenHandoverDoesNotComplete() {
         cluster.handoverTarget = 2;
         cluster.publishImage();

@@ -32,6 +32,9 @@ public interface DataDirectory {
     /** Derived from timestamps, so it answers during a stall. */
     DirectoryHealth getHealth();
 
+    /** Runs {@code listener} once, on any thread, when the health has become {@link DirectoryHealth#FAILED}. */
+    void addFailureListener(Runnable listener);
+
     /** The memory that cannot be evicted, which {@link StorageConfig.Memory#getPinnedLimitBytes} limits. */
     long getPinnedBytes();
 

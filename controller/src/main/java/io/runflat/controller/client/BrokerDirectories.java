@@ -50,6 +50,11 @@ final class BrokerDirectories {
         return directories.stream().map(this::getHealth).toList();
     }
 
+    /** Thread-safe. {@code listener} runs on the control loop. */
+    void addFailureListener(Runnable listener) {
+        directories.forEach(directory -> directory.addFailureListener(() -> loop.execute(listener)));
+    }
+
     boolean haveAllFailed() {
         return getUsableDirectories().isEmpty();
     }

@@ -96,6 +96,8 @@ public final class BrokerLifecycle {
     public CompletableFuture<Void> start(List<MetadataListener> listeners) {
         loop.execute(() -> publisher.setListeners(listeners));
         transport.registerService(ControllerServices.PROBES, loop, ProbeListener::new);
+        // Appends to a failed directory wait for the election, and clients then retry them one per round trip.
+        directories.addFailureListener(client::scheduleExtraHeartbeat);
         client.start();
         return serving;
     }

@@ -25,6 +25,10 @@ import org.slf4j.LoggerFactory;
 public final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final long RESUBSCRIBE_DELAY_MS = 40;
+
+    /** How much later than its leader a follower is assumed to apply an election, at most. */
+    private static final long ELECTION_DELAY_MS = 200;
+
     private static final LogSnapshot EMPTY_LOG = new LogSnapshot(LogPosition.EMPTY, new byte[0]);
 
     private final ReplicaState replica;
@@ -37,6 +41,7 @@ public final class Follower {
 
     private @Nullable InboundStream stream;
     private long subscribeTimeMs;
+    private long electionDeadlineMs;
     private boolean stopped;
 
     public Follower(ReplicaState replica, LeaderSessions sessions) {
@@ -59,6 +64,11 @@ public final class Follower {
     public void onPartitionEpochChanged() {
         intake.updateMembership();
         reportProgress();
+    }
+
+    /** Returns whether the leader seems to have resigned, and may already be directing its clients to this replica. */
+    public boolean isElectionExpected() {
+        return shard.getTimeMs() < electionDeadlineMs;
     }
 
     boolean isStopped() {
@@ -176,7 +186,10 @@ public final class Follower {
         return false;
     }
 
-    void onStreamClosed(SessionKind nextSession) {
+    void onStreamClosed(SessionKind previousSession, SessionKind nextSession) {
+        if (previousSession == SessionKind.LIVE && nextSession == SessionKind.LIVE && intake.isInIsr()) {
+            electionDeadlineMs = shard.getTimeMs() + ELECTION_DELAY_MS;
+        }
         stream = null;
         subscribe(nextSession == SessionKind.CATCH_UP && isThrottled() ? SessionKind.THROTTLED : nextSession);
     }

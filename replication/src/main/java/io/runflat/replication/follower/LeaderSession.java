@@ -221,7 +221,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     public void onStreamClosed(long streamId, SessionKind nextSession) {
         InboundStream stream = streams.remove(streamId);
         if (stream != null) {
-            stream.getFollower().onStreamClosed(nextSession);
+            stream.getFollower().onStreamClosed(target.kind(), nextSession);
         }
     }
 

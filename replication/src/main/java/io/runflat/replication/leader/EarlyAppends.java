@@ -1,4 +1,5 @@
 package io.runflat.replication.leader;
+import io.runflat.common.RecordBatches;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,11 +15,15 @@ import java.util.List;
 
 /**
  * Holds batches that reach a new leader ahead of their predecessor, which the previous leader is still refusing. An
- * error would cost the Java producer its 100 ms backoff. The wait is short, because it delays the connection's later
- * responses, and the connections' in-flight limits bound the held bytes.
+ * error would cost the Java producer its 100 ms backoff, so that is the longest wait. The connections' in-flight limits
+ * bound the held bytes.
+ *
+ * <p>A held batch delays its connection's later responses, and the Java producer needs the response to one retry before
+ * it sends the next. So the wait ends early if a retry arrives behind the held batch and leaves a gap.
  */
 final class EarlyAppends {
-    private static final long MAX_WAIT_MS = 20;
+    private static final long MIN_WAIT_MS = 20;
+    private static final long MAX_WAIT_MS = 100;
 
     /** Later in an epoch, a gap is not caused by the election. */
     private static final long ELECTION_PERIOD_MS = 500;
@@ -28,7 +33,7 @@ final class EarlyAppends {
         void completeAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback);
     }
 
-    private record EarlyAppend(ByteBuf batch, int timeoutMs, AppendCallback callback) {}
+    private record EarlyAppend(ByteBuf batch, int timeoutMs, AppendCallback callback, long arrivalMs) {}
 
     private final ShardContext shard;
     private final PartitionLog log;
@@ -47,7 +52,7 @@ final class EarlyAppends {
     void submitAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         if (shard.getTimeMs() < periodEndMs && hasGap(source, index)) {
             EarlyAppend append = new EarlyAppend(
-                    Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length)), timeoutMs, callback);
+                    Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length)), timeoutMs, callback, getNowMs());
             appends.add(append);
             CodeProbes.recordHit("replication.early_batch_held");
             shard.getLoop().scheduleMs(MAX_WAIT_MS, () -> expireAppend(append));
@@ -63,6 +68,22 @@ final class EarlyAppends {
                 heldIndex = 0;
             }
         }
+        if (!appends.isEmpty()) {
+            shortenWaits(RecordBatches.getProducerId(source, index));
+        }
+    }
+
+    private void shortenWaits(long producerId) {
+        for (EarlyAppend append : appends) {
+            if (RecordBatches.getProducerId(append.batch(), 0) == producerId) {
+                long delayMs = Math.max(0, append.arrivalMs() + MIN_WAIT_MS - getNowMs());
+                shard.getLoop().scheduleMs(delayMs, () -> expireAppend(append));
+            }
+        }
+    }
+
+    private long getNowMs() {
+        return shard.getLoop().getClock().getMonotonicMs();
     }
 
     void failAll(PartitionError error) {
@@ -71,11 +92,17 @@ final class EarlyAppends {
         failed.forEach(append -> append.callback().onAppendComplete(error, -1));
     }
 
+    /** First expires the producer's batches that arrived earlier, because {@link SequenceGaps} relies on their order. */
     @SuppressWarnings("ReferenceEquality") // Two attempts of one batch are equal.
     private void expireAppend(EarlyAppend expired) {
-        if (appends.removeIf(append -> append == expired)) {
+        long producerId = RecordBatches.getProducerId(expired.batch(), 0);
+        while (appends.stream().anyMatch(append -> append == expired)) {
+            int heldIndex = 0;
+            while (RecordBatches.getProducerId(appends.get(heldIndex).batch(), 0) != producerId) {
+                heldIndex++;
+            }
             CodeProbes.recordHit("replication.early_batch_expired");
-            releaseAppend(expired);
+            releaseAppend(appends.remove(heldIndex));
         }
     }
 

@@ -102,6 +102,11 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     @Override
+    public void addFailureListener(Runnable listener) {
+        var _ = context.status().getFailure().whenComplete((_, _) -> listener.run());
+    }
+
+    @Override
     public long getPinnedBytes() {
         return monitor.getPinnedBytes();
     }
