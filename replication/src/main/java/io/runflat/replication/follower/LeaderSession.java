@@ -53,6 +53,9 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     private long echoTimeNanos = FollowerMessages.NO_ECHO;
     private long lastReceiveMs;
     private long lastUseMs;
+    /** Whether the current message has data of a partition that refuses writes until this follower has caught up. */
+    private boolean hasUrgentData;
+
     private boolean closed;
 
     LeaderSession(
@@ -166,8 +169,9 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         lastReceiveMs = shard.getTimeMs();
         consumedBytes += message.readableBytes();
         long startNanos = shard.getLoop().getClock().getMonotonicNanos();
+        hasUrgentData = false;
         LeaderMessages.readMessage(message, this);
-        if (target.kind() != SessionKind.LIVE && !catchUpStores.isEmpty()) {
+        if (target.kind() != SessionKind.LIVE && !catchUpStores.isEmpty() && !hasUrgentData) {
             pacer.recordWork(startNanos);
         }
         scheduleSend(target.kind() == SessionKind.LIVE
@@ -189,6 +193,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
             if (target.kind() != SessionKind.LIVE && length > 0 && !catchUpStores.contains(store)) {
                 catchUpStores.add(store);
             }
+            hasUrgentData |= target.kind() == SessionKind.CATCH_UP && length > 0 && stream.getReplica().getInfo().lacksWritableReplicas(shard::findBroker);
             stream.onData(epoch, highWatermark, source, index, length);
         }
     }
