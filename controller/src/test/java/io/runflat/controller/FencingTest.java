@@ -221,6 +221,16 @@ class FencingTest {
     }
 
     @Test
+    void returnsLeadershipAlthoughSomeBrokerIsAlwaysUnresponsive() {
+        cluster.startBroker(4, cluster.createDirectory());
+        cluster.scheduler.runForMs(1_000);
+        pauseFollowerBeforeReturnOfLeadership();
+        cluster.scheduler.runForMs(20_000);
+        cluster.getBroker(4).process.pause();
+        cluster.waitUntil(() -> getPartition().leader() == 1, 12_000);
+    }
+
+    @Test
     void returnsLeadershipWhileAnotherBrokerIsKnownToHaveCrashed() {
         cluster.restartBroker(1);
         cluster.changeIsr(partitionId, 1, 2, 3);

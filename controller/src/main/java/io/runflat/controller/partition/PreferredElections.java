@@ -28,12 +28,17 @@ public final class PreferredElections {
     /** A broker that returns only briefly gets no leadership. */
     private static final int REQUIRED_LIVE_INTERVALS = 8;
 
+    private static final long MAX_DEFERRAL_MS = 30_000;
+
     private final boolean automatic;
     private final long batchIntervalMs;
     private final MetadataState state;
     private final IntToLongFunction brokerLiveMs;
     private final PartitionControl partitions;
     private long batchAgeMs;
+
+    /** Rises while a broker is unresponsive and falls otherwise, so that a slow network cannot defer batches for ever. */
+    private long deferralMs;
 
     /** By broker, since the last batch that had nothing for it. */
     private final Map<Integer, Integer> earlierHandoverCounts = new HashMap<>();
@@ -59,7 +64,9 @@ public final class PreferredElections {
      */
     public void advanceTime(long elapsedMs, boolean hasUnresponsiveBroker) {
         batchAgeMs += elapsedMs;
-        if (automatic && !hasUnresponsiveBroker && batchAgeMs >= batchIntervalMs) {
+        deferralMs = Math.clamp(deferralMs + (hasUnresponsiveBroker ? elapsedMs : -elapsedMs), 0, MAX_DEFERRAL_MS);
+        boolean isDeferred = hasUnresponsiveBroker && deferralMs < MAX_DEFERRAL_MS;
+        if (automatic && !isDeferred && batchAgeMs >= batchIntervalMs) {
             batchAgeMs = 0;
             startBatch();
         }
