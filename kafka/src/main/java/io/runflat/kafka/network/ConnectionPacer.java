@@ -13,7 +13,7 @@ public final class ConnectionPacer {
     private static final long START_INTERVAL_MS = 1;
 
     /** Keeps the rate while a turn of the loop takes up to this many intervals. */
-    private static final long MAX_BURST_COUNT = 32;
+    private static final long MAX_BURST_COUNT = 16;
 
     private static final long TIMER_DELAY_MS = 4;
 

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * the kernel's backlog.
  */
 public final class SocketListener implements AutoCloseable {
-    /** Registering a connection takes tens of microseconds. */
-    private static final int DEFAULT_ACCEPTS_PER_LOOP_AND_MS = 8;
+    /** A higher rate lengthens the collector's pauses in a mass reconnect; see journal/scale-limits.md. */
+    private static final int DEFAULT_ACCEPTS_PER_LOOP_AND_MS = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
     private static final long ACCEPT_BACKOFF_MS = 1_000;
