@@ -1,5 +1,4 @@
 package io.runflat.kafka;
-import io.runflat.kafka.network.ConnectionPacer;
 
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
@@ -23,6 +22,7 @@ import io.runflat.kafka.metadata.ApiVersionsApi;
 import io.runflat.kafka.metadata.MetadataApis;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.ConnectionLimits;
+import io.runflat.kafka.network.ConnectionPacer;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.network.RequestHeap;
 import io.runflat.kafka.network.RequestMetrics;
@@ -94,7 +94,9 @@ public final class KafkaServer implements AutoCloseable {
             RequestHeap requestHeap) {
         Decompressors.loadCodecs();
         this.shards = shards;
-        this.pacers = shards.getShards().stream().map(shard -> new ConnectionPacer(shard.getLoop())).toList();
+        this.pacers = shards.getShards().stream()
+                .map(shard -> new ConnectionPacer(shard.getLoop()))
+                .toList();
         this.limits = new ConnectionLimits(
                 config.maxRequestBytes(),
                 config.idleTimeoutMs(),
@@ -140,7 +142,8 @@ public final class KafkaServer implements AutoCloseable {
             return;
         }
         channel.pipeline()
-                .addLast(new ClientConnection(channel, listenerName, shard, registry, limits, session, metrics, pacers.get(shardIndex)));
+                .addLast(new ClientConnection(
+                        channel, listenerName, shard, registry, limits, session, metrics, pacers.get(shardIndex)));
         channels.add(channel);
     }
 

@@ -1,5 +1,4 @@
 package io.runflat.kafka;
-import java.util.stream.Stream;
 
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createFetch;
@@ -16,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -65,7 +65,10 @@ class ConnectionTest {
 
     @Test
     void skipsNewConnectionsThatCloseWhileTheyWait() {
-        Stream.generate(broker::connectClient).limit(300).toList().forEach(waiting -> waiting.channel.finishAndReleaseAll());
+        Stream.generate(broker::connectClient)
+                .limit(300)
+                .toList()
+                .forEach(waiting -> waiting.channel.finishAndReleaseAll());
         TestClient last = broker.connectClient();
         last.sendRequest(new ApiVersionsRequestData(), 0);
 

@@ -1,5 +1,4 @@
 package io.runflat.kafka.metadata;
-import java.util.concurrent.ConcurrentHashMap;
 
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.api.AccessRule;
@@ -19,6 +18,7 @@ import io.runflat.replication.Shards;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -88,7 +88,10 @@ public final class MetadataApis implements ApiFamily {
                             .setRack(broker.rack()));
         }
         Permissions permissions = context.getPermissions();
-        TopicDescriber describer = describersByListener.compute(context.getListenerName(), (_, cached) -> cached != null && cached.describesImage(image) ? cached : new TopicDescriber(image, brokers));
+        TopicDescriber describer = describersByListener.compute(
+                context.getListenerName(),
+                (_, cached) ->
+                        cached != null && cached.describesImage(image) ? cached : new TopicDescriber(image, brokers));
         // Version 0 has no null array, and an empty one means all topics.
         if (request.topics() == null || (request.topics().isEmpty() && context.getVersion() == 0)) {
             image.topicsByName().values().stream()

@@ -1,10 +1,8 @@
 package io.runflat.kafka.metadata;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import io.runflat.common.TopicId;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.TopicId;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.BrokerInfo;
@@ -13,6 +11,8 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;

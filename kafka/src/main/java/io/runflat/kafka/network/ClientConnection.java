@@ -61,7 +61,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             ApiRegistry registry,
             ConnectionLimits limits,
             ClientSession session,
-            RequestMetrics metrics, ConnectionPacer pacer) {
+            RequestMetrics metrics,
+            ConnectionPacer pacer) {
         this.pacer = pacer;
         this.metrics = metrics;
         this.channel = channel;

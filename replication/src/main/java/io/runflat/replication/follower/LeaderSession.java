@@ -193,7 +193,9 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
             if (target.kind() != SessionKind.LIVE && length > 0 && !catchUpStores.contains(store)) {
                 catchUpStores.add(store);
             }
-            hasUrgentData |= target.kind() == SessionKind.CATCH_UP && length > 0 && stream.getReplica().getInfo().lacksWritableReplicas(shard::findBroker);
+            hasUrgentData |= target.kind() == SessionKind.CATCH_UP
+                    && length > 0
+                    && stream.getReplica().getInfo().lacksWritableReplicas(shard::findBroker);
             stream.onData(epoch, highWatermark, source, index, length);
         }
     }

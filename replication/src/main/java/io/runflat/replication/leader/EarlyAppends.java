@@ -1,10 +1,10 @@
 package io.runflat.replication.leader;
-import io.runflat.common.RecordBatches;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.state.ShardContext;
@@ -52,7 +52,10 @@ final class EarlyAppends {
     void submitAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         if (shard.getTimeMs() < periodEndMs && hasGap(source, index)) {
             EarlyAppend append = new EarlyAppend(
-                    Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length)), timeoutMs, callback, getNowMs());
+                    Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length)),
+                    timeoutMs,
+                    callback,
+                    getNowMs());
             appends.add(append);
             CodeProbes.recordHit("replication.early_batch_held");
             shard.getLoop().scheduleMs(MAX_WAIT_MS, () -> expireAppend(append));

@@ -182,7 +182,8 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public boolean isLeadershipExpected() {
-        return (!closed && state.getInfo().handoverTarget() == state.getShard().getBrokerId()) || (follower != null && follower.isElectionExpected());
+        return (!closed && state.getInfo().handoverTarget() == state.getShard().getBrokerId())
+                || (follower != null && follower.isElectionExpected());
     }
 
     @Override

@@ -58,7 +58,12 @@ final class ListenerBinder {
         }
         TlsAcceptor acceptor = new TlsAcceptor(context, security.getHandshakeTimeoutMs(), connectionLoops, initializer);
         SocketListener.bind(
-                endpoint, acceptorLoop, handshakeLoops, TLS_ACCEPTS_PER_MS, allocator, admission.apply(acceptor::acceptChannel));
+                endpoint,
+                acceptorLoop,
+                handshakeLoops,
+                TLS_ACCEPTS_PER_MS,
+                allocator,
+                admission.apply(acceptor::acceptChannel));
         LOG.info(
                 "Listener {} uses TLS with the {} provider; its certificate expires at {}",
                 name,

@@ -68,7 +68,8 @@ public final class SocketListener implements AutoCloseable {
         }
         Channel channel = NettyEventLoop.createServerChannel();
         channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        channel.pipeline().addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerLoopAndMs, allocator, initializer));
+        channel.pipeline()
+                .addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerLoopAndMs, allocator, initializer));
         acceptorLoop.getNettyLoop().register(channel).syncUninterruptibly();
         ChannelFuture result = channel.bind(address).awaitUninterruptibly();
         if (!result.isSuccess()) {
@@ -106,7 +107,8 @@ public final class SocketListener implements AutoCloseable {
 
         Acceptor(
                 NettyEventLoop acceptorLoop,
-                List<NettyEventLoop> connectionLoops, int acceptsPerLoopAndMs,
+                List<NettyEventLoop> connectionLoops,
+                int acceptsPerLoopAndMs,
                 ByteBufAllocator allocator,
                 Consumer<Channel> initializer) {
             this.acceptorLoop = acceptorLoop;

@@ -31,7 +31,8 @@ class SocketListenerTest {
         try (SocketListener listener = SocketListener.bind(
                 new Endpoint("127.0.0.1", 0),
                 acceptorLoop,
-                List.of(connectionLoop), /* acceptsPerLoopAndMs= */ 1,
+                List.of(connectionLoop),
+                /* acceptsPerLoopAndMs= */ 1,
                 ByteBufAllocator.DEFAULT,
                 _ -> remainingConnections.countDown())) {
             long startNanos = System.nanoTime();
