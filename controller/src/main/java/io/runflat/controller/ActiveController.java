@@ -157,7 +157,7 @@ final class ActiveController {
         long elapsedMs = Math.min(nowMs - lastTickMs, 2 * TICK_MS);
         lastTickMs = nowMs;
         brokers.advanceTime(elapsedMs);
-        partitions.advanceTime(elapsedMs);
+        partitions.advanceTime(elapsedMs, brokers::isUnresponsive);
         recoveries.advanceTime(elapsedMs);
         preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());
         tombstones.advanceTime(elapsedMs);

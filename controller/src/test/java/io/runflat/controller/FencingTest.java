@@ -231,6 +231,16 @@ class FencingTest {
     }
 
     @Test
+    void doesNotForceHandoverFromPausedLeaderBeforeFencingIt() {
+        cluster.getBroker(1).directory.health = DirectoryHealth.DEGRADED;
+        cluster.waitUntil(() -> getPartition().handoverTarget() == 2, 100);
+        cluster.getBroker(1).process.pause();
+
+        cluster.waitUntil(() -> getPartition().leader() == 2, 1_700);
+        assertThat(cluster.isFenced(1)).isTrue();
+    }
+
+    @Test
     void returnsLeadershipWhileAnotherBrokerIsKnownToHaveCrashed() {
         cluster.restartBroker(1);
         cluster.changeIsr(partitionId, 1, 2, 3);

@@ -66,6 +66,10 @@ public final class BrokerControl {
     }
 
     /** See {@link BrokerSession#isUnresponsive}. */
+    public boolean isUnresponsive(int brokerId) {
+        return getSession(brokerId).isUnresponsive();
+    }
+
     public boolean hasUnresponsiveBroker() {
         return sessions.values().stream().anyMatch(BrokerSession::isUnresponsive);
     }

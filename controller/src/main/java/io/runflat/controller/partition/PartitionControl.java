@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * The only writer of partition records. Every change passes through the {@link LeadershipPolicy}, so each partition
@@ -131,7 +132,8 @@ public final class PartitionControl {
         });
     }
 
-    public void advanceTime(long elapsedMs) {
+    /** An unresponsive leader keeps its partitions until it is fenced; see {@link PreferredElections#advanceTime}. */
+    public void advanceTime(long elapsedMs, IntPredicate isBrokerUnresponsive) {
         List<PartitionId> expired = new ArrayList<>();
         handovers.forEach((partitionId, handover) -> {
             if (handover.version <= writer.getCommittedVersion()) {
@@ -142,8 +144,11 @@ public final class PartitionControl {
             }
         });
         for (PartitionId partitionId : expired) {
-            handovers.remove(partitionId);
             PartitionInfo partition = state.findPartition(partitionId);
+            if (partition != null && partition.leader() != NO_BROKER && isBrokerUnresponsive.test(partition.leader())) {
+                continue;
+            }
+            handovers.remove(partitionId);
             if (partition != null) {
                 CodeProbes.recordHit("controller.handover_timed_out");
                 PartitionChange change = new PartitionChange(partition);
