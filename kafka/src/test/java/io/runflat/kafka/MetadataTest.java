@@ -80,6 +80,20 @@ class MetadataTest {
     }
 
     @Test
+    void listsFencedBrokersWithoutLeadersIfNoneIsLive() {
+        List.of(1, 2, 3).forEach(brokerId -> broker.setFenced(brokerId, true));
+
+        var response = client.callApi(new MetadataRequestData().setTopics(null), 13, MetadataResponseData.class);
+
+        assertThat(response.brokers())
+                .extracting(MetadataResponseBroker::nodeId)
+                .containsExactly(1, 2, 3);
+        assertThat(response.topics().find("events").partitions())
+                .extracting(MetadataResponsePartition::leaderId)
+                .containsOnly(-1);
+    }
+
+    @Test
     void namesALiveBrokerAsTheController() {
         assertThat(client.callApi(new MetadataRequestData(), 13, MetadataResponseData.class)
                         .controllerId())
