@@ -30,6 +30,16 @@ class LeadershipConfirmationTest {
     }
 
     @Test
+    void stoppingBrokerIsConfirmedByNeitherLeaseNorIsr() {
+        leader.grantLease(1_000);
+        assertThat(isConfirmed()).isTrue();
+
+        leader.stopReads();
+
+        assertThat(isConfirmed()).isFalse();
+    }
+
+    @Test
     void oneFollowerThatAppliedTheDeletionEndsTheConfirmation() {
         cluster.topicDeleted = true;
         cluster.publishImage(3);

@@ -126,6 +126,10 @@ final class TestBroker {
         manager.applyImage(image, () -> {});
     }
 
+    void stopReads() {
+        manager.stopReads();
+    }
+
     void grantLease(long durationMs) {
         manager.renewLease(process.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(durationMs));
     }

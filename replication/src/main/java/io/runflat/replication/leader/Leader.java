@@ -76,7 +76,7 @@ public final class Leader {
 
     /** Returns whether the leader has a read lease, from the controller or from the ISR. */
     public boolean isConfirmed() {
-        return shard.hasLease() || streams.isFollowedByIsr();
+        return !shard.areReadsStopped() && (shard.hasLease() || streams.isFollowedByIsr());
     }
 
     /**

@@ -67,6 +67,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
         shards.forEach(shard -> shard.renewLease(expiryNanos));
     }
 
+    /** Ends every read lease permanently. Thread-safe. */
+    public void stopReads() {
+        shards.forEach(ReplicaShard::stopReads);
+    }
+
     @Override
     public List<? extends Shard> getShards() {
         return shards;

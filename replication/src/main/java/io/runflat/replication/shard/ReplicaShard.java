@@ -73,6 +73,11 @@ final class ReplicaShard implements Shard {
     }
 
     /** Thread-safe. */
+    void stopReads() {
+        context.stopReads();
+    }
+
+    /** Thread-safe. */
     void renewLease(long expiryNanos) {
         context.renewLease(expiryNanos);
     }

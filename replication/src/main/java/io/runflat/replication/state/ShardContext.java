@@ -22,6 +22,7 @@ public final class ShardContext {
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
     private volatile long leaseExpiryNanos;
+    private volatile boolean readsStopped;
 
     public ShardContext(
             int brokerId, EventLoop loop, CatchUpThrottle leaderThrottle, CatchUpThrottle followerThrottle) {
@@ -82,6 +83,15 @@ public final class ShardContext {
     /** Reads the clock and not the ticker, because a pause of this process must end the lease. */
     public boolean hasLease() {
         return loop.getClock().getMonotonicNanos() - leaseExpiryNanos < 0;
+    }
+
+    /** Thread-safe. */
+    public void stopReads() {
+        readsStopped = true;
+    }
+
+    public boolean areReadsStopped() {
+        return readsStopped;
     }
 
     public ClusterImage getImage() {

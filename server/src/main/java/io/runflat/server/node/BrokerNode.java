@@ -72,6 +72,9 @@ public final class BrokerNode {
 
     /** Ends the controller session and writes what is pending. Does not complete while a disk is stalled. */
     public CompletableFuture<Void> close() {
+        // Once the session is closed, the controller assumes that this process has ended, and waits for none of its
+        // leases.
+        replicaManager.stopReads();
         lifecycle.close();
         return CompletableFuture.allOf(
                 directories.stream().map(DataDirectory::close).toArray(CompletableFuture[]::new));
