@@ -3,6 +3,7 @@ package io.runflat.kafka;
 import static io.runflat.kafka.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
@@ -116,8 +117,40 @@ class OffsetQueryTest {
         partition.epochStartOffsets.putAll(Map.of(2, 0L, 5, 2L));
 
         assertThat(List.of(1, 2, 4, 5, 6))
-                .extracting(this::describeEpochEnd)
+                .map(epoch -> describeEpochEnd(epoch, 4))
                 .containsExactly("1:0", "2:2", "2:2", "5:3", "-1:-1");
+    }
+
+    @Test
+    void version2GetsTheEndOfThePreviousEpochUnlessAForcedElectionFollowed() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3, 4));
+        partition.epochStartOffsets.putAll(Map.of(1, 0L, 2, 1L, 4, 2L, 5, 3L));
+
+        assertThat(List.of(0, 1, 2, 3, 4, 5, 6))
+                .map(epoch -> describeEpochEnd(epoch, 2))
+                .containsExactly("0:0", "4:3", "4:3", "2:2", "4:3", "5:4", "-1:-1");
+        assertThat(describeEpochEnd(1, 3)).isEqualTo("1:1");
+
+        PartitionInfo info = topic.partitions().getFirst();
+        topic.partitions()
+                .set(
+                        0,
+                        new PartitionInfo(
+                                info.replicas(),
+                                info.directories(),
+                                List.of(),
+                                info.isr(),
+                                info.leader(),
+                                info.leaderEpoch(),
+                                0,
+                                2,
+                                2,
+                                -1,
+                                false,
+                                /* forcedElectionEpoch= */ 2,
+                                List.of()));
+
+        assertThat(List.of(1, 2)).map(epoch -> describeEpochEnd(epoch, 2)).containsExactly("1:1", "4:3");
     }
 
     @Test
@@ -143,14 +176,14 @@ class OffsetQueryTest {
         return response.topics().getFirst().partitions().getFirst();
     }
 
-    private String describeEpochEnd(int epoch) {
+    private String describeEpochEnd(int epoch, int version) {
         var request = new OffsetForLeaderEpochRequestData();
         var partitionData = new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(epoch);
         request.topics()
                 .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
                         .setTopic(topic.name())
                         .setPartitions(List.of(partitionData)));
-        var response = client.callApi(request, 4, OffsetForLeaderEpochResponseData.class);
+        var response = client.callApi(request, version, OffsetForLeaderEpochResponseData.class);
         var end = response.topics().find(topic.name()).partitions().getFirst();
         return end.leaderEpoch() + ":" + end.endOffset();
     }

@@ -7,6 +7,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.RequestTimeouts;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
@@ -27,9 +28,13 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetFo
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.jspecify.annotations.Nullable;
 
 /** OffsetForLeaderEpoch and DeleteRecords. */
 public final class LogRangeApis implements ApiFamily {
+    /** The only version of OffsetForLeaderEpoch that librdkafka sends. The Java client sends later ones. */
+    private static final short LIBRDKAFKA_EPOCH_QUERY_VERSION = 2;
+
     private final Shards shards;
 
     public LogRangeApis(Shards shards) {
@@ -55,6 +60,7 @@ public final class LogRangeApis implements ApiFamily {
     }
 
     private void findEpochEnds(OffsetForLeaderEpochRequestData request, RequestContext context) {
+        short version = context.getVersion();
         OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
         LeaderCalls calls = new LeaderCalls(
                 shards, context.getPermissions(), AclOperation.DESCRIBE, () -> context.sendResponse(response));
@@ -70,7 +76,7 @@ public final class LogRangeApis implements ApiFamily {
                         partition.currentLeaderEpoch(),
                         error -> result.setErrorCode(error.code()),
                         (leader, call) -> call.completeWithResult(() -> {
-                            LogPosition end = Partitions.findEpochEnd(leader, partition.leaderEpoch());
+                            LogPosition end = findEpochEnd(leader, partition.leaderEpoch(), version);
                             if (end != null) {
                                 result.setLeaderEpoch(end.epoch()).setEndOffset(end.offset());
                             }
@@ -78,6 +84,19 @@ public final class LogRangeApis implements ApiFamily {
             }
         }
         calls.startCalls(RequestTimeouts.DEFAULT_MS);
+    }
+
+    /**
+     * librdkafka compares the result with its position at the time of the response. A fetch from the previous leader may
+     * have moved that into a later epoch, and it would then assume a truncation and skip or repeat records. So it gets the
+     * end of the previous leader's epoch, unless a forced election may really have truncated what it has read.
+     */
+    private static @Nullable LogPosition findEpochEnd(Partition leader, int epoch, short version) {
+        LogPosition storedEnd = leader.getEpochHistory().findEpochEnd(epoch);
+        PartitionInfo info = leader.getInfo();
+        boolean isEpochIntact = storedEnd != null && storedEnd.epoch() == epoch && info.forcedElectionEpoch() <= epoch;
+        boolean includesLaterEpochs = version == LIBRDKAFKA_EPOCH_QUERY_VERSION && isEpochIntact;
+        return Partitions.findEpochEnd(leader, includesLaterEpochs ? Math.max(epoch, info.leaderEpoch() - 1) : epoch);
     }
 
     private void deleteRecords(DeleteRecordsRequestData request, RequestContext context) {
