@@ -45,6 +45,12 @@ at commit 733412d they failed only 0 and 1 of 2,000 seeds.
 | The bench retries the creation of a topic with a random name | As strict: only retriable errors are retried, before the measurement and within its timeout |
 | `LogReconciliationTest`, 1,500 to 15,000 records | Stricter: the same assertions on a longer catch-up |
 
+## The simulator's consumer after the faults
+
+Seed 246672 reported a blocked consumer. It was advancing by 90 records/s: it waited 50 ms between fetches, and a fetch returned
+about one 8 KiB window. After the faults, a consumer that has advanced now fetches again at once. The deadline and the checks are the
+same, and the same seed on the same build recovers in 5 s.
+
 ## The wiped follower in `IsrProposalTest`
 
 The test restarted the follower and then waited for its removal, but the leader often proposed that during the restart. It failed

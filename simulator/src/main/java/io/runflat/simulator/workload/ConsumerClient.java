@@ -82,11 +82,15 @@ public final class ConsumerClient extends SimulatedClient {
         boolean reachedEnd = nextOffset >= partition.getHighWatermark();
         target.sendResponse(() -> {
             responseDeadlineMs = 0;
+            boolean hasAdvanced = nextOffset > offset;
             offset = nextOffset;
             finished = finalFetch && (replaying || reachedEnd);
             if (replaying && (reachedEnd || random.nextInt(20) == 0)) {
                 offset = random.nextLong(nextOffset + 1);
                 target.close();
+            } else if (finalFetch && !finished && hasAdvanced) {
+                // The recovery deadline must measure the brokers, not this client's fetch interval.
+                runStep();
             }
         });
     }
