@@ -17,4 +17,7 @@ Alternatives:
 - **The controller stores the log start.** Exact, but each trim of the offsets topic would need the controllers and a new record type.
 - **Admission compares with the current log start.** Retention moves it every second, so a slow disk might never qualify.
 
+The simulator now checks each leader's log start against the acknowledged deletions. It fails within 300 seeds if DeleteRecords
+does not wait, but reaches neither of the first two cases in 1,000.
+
 Retention remains asynchronous. What returns there had expired, and expires again.

@@ -78,6 +78,28 @@ at 19 TB and 1,313 ms at 76 TB. Recovery formatted every segment's name to match
 the ID in the name gave 450, 598 and 930 ms. The listing stays, because it is what reveals a missing segment before the
 broker registers.
 
+## Corruption under load
+
+Each run of `bench run` lasted 6 minutes, with three brokers, three controllers and three groups on one 8-core machine. A `corrupt-*`
+fault damages the files of a running node and then kills it. Random runs also drew `kill`, `wipe` and `pause`. Repairs and losses
+count log lines. The first three runs precede the changes below.
+
+| Faults | Load per second | Scrub interval | New directory IDs | Repairs | Losses | Result |
+|---|---|---|---|---|---|---|
+| Random | 8,000 keyed | 10 min | 8 | 205 | 0 | Passed |
+| Random | 10,000 bulk | 10 min | 6 | 88 | 0 | Passed |
+| Segments of all brokers; wipes, power loss | 8,000 keyed | 10 min | 0 | 149 | 214 | **Failed:** a group had no coordinator |
+| The same, with `offsets.skip.lost.ranges` set on the log message | 8,000 keyed | 10 min | 0 | 155 | 399 | Passed |
+| Similar, with no loss in the offsets topic | 8,000 keyed | 3 s | 0 | 241 | 342 | Passed |
+| Random | 10,000 bulk | 10 s | 7 | 167 | 0 | Passed |
+| Random, with power loss | 8,000 keyed | 5 s | 3 | 126 | 0 | Passed |
+
+After the random runs without power loss, the cluster ran for 45 s more with a faster scrub, and `log verify` found all nine
+directories intact. In the runs with losses, a retention of 90 s removed the ranges before the final read, so only the tail groups
+checked those records. Two controllers rebuilt a corrupt log. Controllers probably had no snapshot yet to corrupt.
+
+`OffsetsCorruptionIT` at first lost nothing: with all three copies corrupt, the peers repaired them from their cold caches.
+
 ## WAL and checkpoint
 
 A checkpoint started only after about 400 MiB of WAL, so a quiet broker could keep a corrupt frame for months, and a power loss

@@ -133,6 +133,14 @@ class IsrProposalTest {
         assertThat(deleteRecordsBelow(1)).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
     }
 
+    @Test
+    void acknowledgesNoDeletionOfRecordsThatAnIsrMemberLacks() {
+        cluster.commitValues(7, 8);
+        cluster.isolate(3);
+
+        assertThat(deleteRecordsBelow(1)).isEqualTo(PartitionError.REQUEST_TIMED_OUT);
+    }
+
     private PartitionError deleteRecordsBelow(long offset) {
         CompletableFuture<PartitionError> result = new CompletableFuture<>();
         leader.execute(() -> leader.getPartition().advanceLogStartOffset(offset, 1_000, result::complete));

@@ -64,6 +64,23 @@ final class RecoveryTest {
     }
 
     @Test
+    void frameThatAKilledProcessLeftUnsyncedIsDurableAfterRecovery() throws IOException {
+        List<TestBatch> batches = writeBatchesAndLosePower(3);
+        Location location = findBatch(batches.getLast(), ".wal");
+        int position = (int) Blocks.alignDown(location.position());
+        ByteBuffer frame = ByteBuffer.wrap(readFile(location.file())).slice(position, BLOCK_SIZE);
+        writeBytes(location.file(), position, ByteBuffer.allocate(BLOCK_SIZE));
+        try (FileHandle handle = storage.fileSystem.openFile(location.file(), OpenMode.BUFFERED)) {
+            handle.write(frame, position);
+        }
+
+        storage.openDirectory();
+        storage.restartAfterPowerLoss();
+
+        assertRecovered(batches, true);
+    }
+
+    @Test
     void staleFramesInRecycledFilesAreNotReplayed() {
         PartitionLog log = storage.createLog(0);
         List<TestBatch> batches = storage.appendCommittedBatches(log, 300, 200);

@@ -15,6 +15,7 @@ public final class CommittedLog {
     private final NavigableMap<Long, Batch> batchesByOffset = new TreeMap<>();
     private final NavigableMap<Long, ProducedBatch> producedBatchesByOffset = new TreeMap<>();
     private final NavigableMap<Integer, Long> endOffsetsByEpoch = new TreeMap<>();
+    private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
     private long endOffset;
     private long permittedStartOffset;
 
@@ -33,6 +34,14 @@ public final class CommittedLog {
 
     long getPermittedStartOffset() {
         return permittedStartOffset;
+    }
+
+    public void recordAcknowledgedStartOffset(int leaderEpoch, long offset) {
+        startOffsetsByEpoch.merge(leaderEpoch, offset, Math::max);
+    }
+
+    long getStartOffsetBeforeEpoch(int leaderEpoch) {
+        return startOffsetsByEpoch.headMap(leaderEpoch).values().stream().reduce(0L, Math::max);
     }
 
     long getEndOffsetBeforeEpoch(int leaderEpoch) {

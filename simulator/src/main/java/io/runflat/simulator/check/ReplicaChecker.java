@@ -164,6 +164,15 @@ public final class ReplicaChecker {
                         leaderEpoch,
                         partition.getHighWatermark(),
                         committedOffset);
+                long deletedOffset = log.getStartOffsetBeforeEpoch(leaderEpoch);
+                checkPromise(
+                        partition.getLogStartOffset() >= deletedOffset,
+                        "P2: %s leads %s in epoch %d with log start offset %d, but earlier epochs deleted up to %d",
+                        broker,
+                        partition.getId(),
+                        leaderEpoch,
+                        partition.getLogStartOffset(),
+                        deletedOffset);
             }
             checkPromise(
                     partition.getLogStartOffset() <= log.getPermittedStartOffset()

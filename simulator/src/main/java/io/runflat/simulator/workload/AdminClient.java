@@ -125,7 +125,13 @@ public final class AdminClient extends SimulatedClient {
                 long offset = random.nextBoolean() ? highWatermark : random.nextLong(highWatermark + 1);
                 history.getLog(partition.getId()).permitStartOffset(offset);
                 LOG.info("Trimming {} to offset {}", partition.getId(), offset);
-                partition.advanceLogStartOffset(offset, TIMEOUT_MS, error -> LOG.debug("Trim result: {}", error));
+                int leaderEpoch = partition.getInfo().leaderEpoch();
+                partition.advanceLogStartOffset(offset, TIMEOUT_MS, error -> {
+                    LOG.debug("Trim result: {}", error);
+                    if (error == PartitionError.NONE) {
+                        history.getLog(partition.getId()).recordAcknowledgedStartOffset(leaderEpoch, offset);
+                    }
+                });
             }
         });
     }
