@@ -1,0 +1,306 @@
+#!/usr/bin/env python3
+"""Records what librdkafka clients send and receive, as one JSON array per line. check_history.py checks the result."""
+
+import argparse
+import hashlib
+import itertools
+import json
+import multiprocessing
+import os
+import random
+import socket
+import struct
+import sys
+import threading
+import time
+from pathlib import Path
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic
+
+TOPIC = "librdkafka-history"
+PARTITIONS = range(48)
+ASSIGNMENT = [[(partition + rank) % 4 + 1 for rank in range(3)] for partition in PARTITIONS]
+ZIPF_WEIGHTS = list(itertools.accumulate(1 / (partition + 1) for partition in PARTITIONS))
+SHORT_TIMEOUTS = {"socket.timeout.ms": 3000, "reconnect.backoff.max.ms": 500}
+FAST_RETRIES = {**SHORT_TIMEOUTS, "request.timeout.ms": 3000, "retry.backoff.ms": 10, "reconnect.backoff.ms": 20}
+# Keeps several small batches per partition in flight at the instant when a broker becomes the leader.
+CONTINUOUS_RETRIES = {**FAST_RETRIES, "retry.backoff.ms": 2, "retry.backoff.max.ms": 5, "reconnect.backoff.max.ms": 50,
+                      "topic.metadata.refresh.fast.interval.ms": 5, "linger.ms": 0, "batch.num.messages": 3}
+DRAIN_TIMEOUT_S = 150
+
+
+def build_value(record_id):
+    digest = hashlib.sha256(record_id.encode()).hexdigest()
+    return f"{record_id} {digest[:8 + int(digest[0], 16) * 3]}".encode()
+
+
+def parse_record_id(value):
+    """Returns None if the value is not what build_value returns for its ID."""
+    record_id = (value or b"").split(b" ")[0].decode(errors="replace")
+    return record_id if value == build_value(record_id) else None
+
+
+class Recorder:
+    """The clients of one process, and their history file."""
+
+    def __init__(self, options, name):
+        self.options = options
+        self.name = name
+        self.config = {"bootstrap.servers": options.bootstrap_server, "client.id": name}
+        self.history = open(options.output / f"{name}.jsonl", "w", buffering=1)
+        self.lock = threading.Lock()
+
+    def record_event(self, kind, *fields):
+        with self.lock:
+            self.history.write(json.dumps([kind, round(time.time(), 4), *fields]) + "\n")
+
+    def is_running(self):
+        return time.time() < self.options.end_at
+
+    def create_consumer(self, group_id, overrides):
+        return Consumer({**self.config, "group.id": group_id, "enable.auto.commit": False, "check.crcs": True,
+                         "auto.offset.reset": "error", **overrides})
+
+    def run_producer(self, producer_name, lifetime_s, rate, overrides):
+        def record_error(error):
+            if error.fatal():
+                self.record_event("fatal", producer_name, str(error))
+
+        def record_delivery(error, message):
+            record_id = parse_record_id(message.value())
+            if error:
+                self.record_event("send-error", record_id, error.name())
+            else:
+                self.record_event("ack", record_id, message.partition(), message.offset())
+
+        producer = Producer({**self.config, "client.id": producer_name, "enable.idempotence": True, "debug": "eos",
+                             "error_cb": record_error, **overrides})
+        rng = random.Random(producer_name)
+        start_time = time.time()
+        try:
+            for sequence in range(int(min(lifetime_s, self.options.end_at - start_time) * rate)):
+                time.sleep(max(0, start_time + sequence / rate - time.time()))
+                record_id = f"{producer_name}:{sequence}"
+                partition = rng.choices(PARTITIONS, cum_weights=ZIPF_WEIGHTS)[0]
+                self.record_event("send", record_id, partition)
+                producer.produce(TOPIC, build_value(record_id), partition=partition, on_delivery=record_delivery)
+                producer.poll(0)
+            producer.flush(max(0, self.options.end_at - time.time()) + DRAIN_TIMEOUT_S)
+        except (KafkaException, BufferError, SystemError) as error:
+            self.record_event("fatal", producer_name, repr(error))
+
+    def run_producers(self, lifetime_s, interval_s, rate, overrides):
+        """Starts a producer every interval_s, also during outages, with at most 30 open."""
+        threads = []
+        for index in itertools.count():
+            if not self.is_running():
+                break
+            threads = [thread for thread in threads if thread.is_alive()]
+            if len(threads) < 30:
+                threads.append(threading.Thread(target=self.run_producer, args=(f"{self.name}-{index}", lifetime_s, rate, overrides)))
+                threads[-1].start()
+            time.sleep(max(0, min(interval_s, self.options.end_at - time.time())))
+        for thread in threads:
+            thread.join()
+
+    def consume_batch(self, consumer):
+        """Returns the next offset of each partition that delivered records."""
+        positions = {}
+        for message in consumer.consume(5000, 0.2):
+            self.record_message(message, positions)
+        return positions
+
+    def record_message(self, message, positions):
+        if message.error():
+            self.record_event("read-error", message.partition(), message.error().name(), message.error().str())
+        else:
+            self.record_event("read", parse_record_id(message.value()), message.partition(), message.offset())
+            positions[message.partition()] = message.offset() + 1
+
+    def run_tail_consumer(self, stop_event, overrides):
+        consumer = self.create_consumer(self.name, overrides)
+        consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in PARTITIONS])
+        while not stop_event.is_set():
+            self.consume_batch(consumer)
+        consumer.close()
+
+    def commit_offsets(self, consumer, group_id, topic, positions):
+        start_time = time.time()
+        try:
+            results = consumer.commit(offsets=[TopicPartition(topic, *item) for item in positions.items()], asynchronous=False)
+            acknowledged = {result.partition for result in results if not result.error}
+        except KafkaException:
+            acknowledged = set()
+        for partition, offset in positions.items():
+            self.record_event("commit", group_id, partition, offset, partition in acknowledged, start_time)
+
+    def run_group_member(self, stop_event, lifetime_s):
+        def record_assignment(_, partitions):
+            positions.clear()
+            self.record_event("assign", [item.partition for item in partitions])
+
+        positions = {}
+        while not stop_event.is_set():
+            consumer = self.create_consumer("group", {**SHORT_TIMEOUTS, "auto.offset.reset": "earliest", "session.timeout.ms": 10000,
+                                                      "heartbeat.interval.ms": 1000, "max.poll.interval.ms": 60000})
+            consumer.subscribe([TOPIC], on_assign=record_assignment, on_revoke=lambda *_: positions.clear())
+            close_time = time.time() + lifetime_s
+            while not stop_event.is_set() and (time.time() < close_time or not self.is_running()):
+                commit_time = time.time() + 0.5
+                # Unlike consume(), poll() keeps records and rebalance callbacks in order.
+                while time.time() < commit_time:
+                    if (message := consumer.poll(0.1)) is not None:
+                        self.record_message(message, positions)
+                if positions:
+                    self.commit_offsets(consumer, "group", TOPIC, dict(positions))
+                    positions.clear()
+            consumer.close()
+
+    def fetch_offsets(self, consumer, topic, partitions):
+        try:
+            results = consumer.committed([TopicPartition(topic, partition) for partition in partitions], timeout=5)
+        except KafkaException:
+            return []
+        return [[result.partition, max(-1, result.offset)] for result in results if not result.error]
+
+    def run_committer(self):
+        """Commits increasing offsets with one client, and fetches them with another."""
+        writer, reader = (self.create_consumer(self.name, SHORT_TIMEOUTS) for _ in range(2))
+        for offset in itertools.takewhile(lambda _: self.is_running(), itertools.count(1)):
+            self.commit_offsets(writer, self.name, TOPIC, {offset % 4: offset})
+            self.record_event("offsets", self.name, self.fetch_offsets(reader, TOPIC, range(4)))
+            time.sleep(0.03)
+
+    def recreate_topic(self, admin, replicas):
+        """Returns True only if this call's creation was acknowledged."""
+        try:
+            admin.delete_topics([self.name], request_timeout=8, operation_timeout=5)[self.name].result()
+        except KafkaException as error:
+            if error.args[0].code() != KafkaError.UNKNOWN_TOPIC_OR_PART:
+                self.record_event("admin-error", "delete", error.args[0].name())
+                return False
+        try:
+            topic = NewTopic(self.name, 1, replica_assignment=[replicas])
+            admin.create_topics([topic], request_timeout=8, operation_timeout=5)[self.name].result()
+            return True
+        except KafkaException as error:
+            self.record_event("admin-error", "create", error.args[0].name())
+            return False
+
+    def run_topic_churn(self):
+        """Recreates one topic on alternating broker pairs. New clients write, read and commit each generation."""
+        for generation in itertools.takewhile(lambda _: self.is_running(), itertools.count(1)):
+            time.sleep(0.5)
+            if not self.recreate_topic(AdminClient(self.config), [[1, 2], [3, 4]][generation % 2]):
+                continue
+            consumer = self.create_consumer(self.name, {**SHORT_TIMEOUTS, "session.timeout.ms": 6000})
+            for _, offset in self.fetch_offsets(consumer, self.name, [0]):
+                self.record_event("churn-offset", generation, offset)
+            producer = Producer({**self.config, "enable.idempotence": True, "message.timeout.ms": 5000})
+            for index in range(5):
+                producer.produce(self.name, f"{generation}:{index}".encode(), partition=0)
+            producer.flush(7)
+            del producer
+            consumer.assign([TopicPartition(self.name, 0, 0)])
+            values = [message.value().decode() for message in consumer.consume(5, 3) if not message.error()]
+            if values:
+                self.record_event("churn-read", generation, values)
+                self.commit_offsets(consumer, self.name, self.name, {0: generation})
+            consumer.close()
+
+    def poll_broker_list(self, address):
+        """Records each change of the broker count in one broker's Metadata v1 responses, which librdkafka does not expose."""
+        host, port = address.split(":")
+        # Size, API key, version, correlation ID, an empty client ID and no topics.
+        request = struct.pack(">ihhihi", 14, 3, 1, 0, 0, 0)
+        last_count = None
+        while self.is_running():
+            try:
+                with socket.create_connection((host, port), 3) as connection, connection.makefile("rb") as stream:
+                    while self.is_running():
+                        connection.sendall(request)
+                        (size,) = struct.unpack(">i", stream.read(4))
+                        _, broker_count = struct.unpack_from(">ii", stream.read(size))
+                        if broker_count != last_count:
+                            self.record_event("broker-count", broker_count)
+                        last_count = broker_count
+                        time.sleep(0.02)
+            except (OSError, struct.error):
+                time.sleep(0.02)
+
+    def read_final_log(self):
+        consumer = self.create_consumer(self.name, {"fetch.queue.backoff.ms": 10})
+        end_offsets = [consumer.get_watermark_offsets(TopicPartition(TOPIC, partition), 60)[1] for partition in PARTITIONS]
+        self.record_event("log-end", end_offsets, ASSIGNMENT)
+        consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in PARTITIONS])
+        positions = {}
+        deadline = time.time() + DRAIN_TIMEOUT_S
+        while time.time() < deadline and any(positions.get(partition, 0) < end_offsets[partition] for partition in PARTITIONS):
+            positions.update(self.consume_batch(consumer))
+        consumer.close()
+
+
+def start_recorder(options, name, method, *arguments):
+    def run_method():
+        os.dup2(os.open(options.output / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), sys.stderr.fileno())
+        recorder = Recorder(options, name)
+        method(recorder, *arguments)
+        recorder.record_event("done")
+
+    process = multiprocessing.get_context("fork").Process(target=run_method, daemon=True)
+    process.start()
+    return process
+
+
+def create_topic(recorder):
+    admin = AdminClient(recorder.config)
+    topic = NewTopic(TOPIC, len(PARTITIONS), replica_assignment=ASSIGNMENT, config={"segment.bytes": "4194304"})
+    admin.create_topics([topic])[TOPIC].result()
+
+
+def join_processes(processes, deadline):
+    for process in processes:
+        process.join(max(0, deadline - time.time()))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bootstrap-server", required=True)
+    parser.add_argument("--end-at", type=float, required=True, help="Unix time of the last send")
+    parser.add_argument("--output", type=Path, required=True, help="new directory for the histories and client logs")
+    options = parser.parse_args()
+    options.output.mkdir(parents=True)
+    start_recorder(options, "setup", create_topic).join()
+    stop_event = multiprocessing.Event()
+    whole_run_s = options.end_at - time.time()
+    producers = [start_recorder(options, f"producer-{name}", Recorder.run_producers, *arguments) for name, *arguments in [
+        ("default", whole_run_s, whole_run_s, 200, {}),
+        ("fast", whole_run_s, whole_run_s, 300, {**FAST_RETRIES, "linger.ms": 0}),
+        ("lz4", whole_run_s, whole_run_s, 100, {**FAST_RETRIES, "compression.type": "lz4", "linger.ms": 20}),
+        ("continuous", whole_run_s, whole_run_s, 200, CONTINUOUS_RETRIES),
+        ("continuous-20s", 20, 5, 60, CONTINUOUS_RETRIES),
+        ("15s", 15, 5, 80, {"reconnect.backoff.max.ms": 1000}),
+        ("2s", 2, 1, 80, {**FAST_RETRIES, "linger.ms": 0}),
+        ("burst", 0.1, 0.5, 500, {**SHORT_TIMEOUTS, "linger.ms": 0, "batch.num.messages": 2}),
+    ]]
+    other_clients = [
+        start_recorder(options, "tail-default", Recorder.run_tail_consumer, stop_event, {}),
+        start_recorder(options, "tail-fast", Recorder.run_tail_consumer, stop_event, SHORT_TIMEOUTS),
+        start_recorder(options, "member-stable", Recorder.run_group_member, stop_event, whole_run_s),
+        start_recorder(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
+        *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in range(4)),
+        *(start_recorder(options, f"churn-{index}", Recorder.run_topic_churn) for index in range(4)),
+        *(start_recorder(options, f"metadata-{index}", Recorder.poll_broker_list, address)
+          for index, address in enumerate(options.bootstrap_server.split(","))),
+    ]
+    join_processes(producers, options.end_at + DRAIN_TIMEOUT_S + 10)
+    drain_end_time = time.time() + 20
+    start_recorder(options, "final", Recorder.read_final_log).join()
+    time.sleep(max(0, drain_end_time - time.time()))
+    stop_event.set()
+    join_processes(other_clients, time.time() + 30)
+
+
+if __name__ == "__main__":
+    main()

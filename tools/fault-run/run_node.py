@@ -1,0 +1,287 @@
+#!/usr/bin/env python3
+"""Runs one node and applies its share of a seeded fault schedule. Start it again with the same arguments after a power loss."""
+
+import argparse
+import fcntl
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from http.client import HTTPException
+from pathlib import Path
+
+BROKER_IDS = [1, 2, 3, 4]
+CONTROLLER_IDS = [101, 102, 103]
+ACTIVE_CONTROLLER = "active-controller"
+INJECTED_FAULTS = {
+    "stall": "disk=stall-writes",
+    "stall-all": "disk=stall-all",
+    "io-error": "disk=io-error",
+    "injected-full": "disk=full",
+    "throttle": "disk.bytes.per.second=300000",
+    "control-delay": "control.delay.ms=2500",
+}
+COMMON_KINDS = ["kill", "kill", "pause", "pause", "stop", "stall", "stall-all", "io-error", "injected-full", "full"]
+
+
+def build_schedule(seed, duration_s):
+    """Yields (start_s, kind, targets, length_s). Faults that destroy data are at least 75 s apart."""
+    rng = random.Random(seed)
+    destructive_faults = itertools.cycle([
+        ("wipe", [1]), ("wipe", [101]), ("old-disk", [2]), ("corrupt", [3]), ("old-disk", [102]),
+        ("wipe", [4]), ("wipe", [103]), ("old-disk", [1]), ("corrupt", [3]), ("old-disk", [101]),
+        ("wipe", [2]), ("wipe", [102]), ("old-disk", [4]), ("corrupt", [3]), ("old-disk", [103]),
+    ])
+    start_s = 0
+    while True:
+        destructive_kind, destructive_targets = next(destructive_faults)
+        faults = [
+            ("kill", BROKER_IDS),
+            (rng.choice(["staggered-kill", "staggered-kill", "stall-then-kill"]), BROKER_IDS),
+            (rng.choice(COMMON_KINDS + ["throttle"]), rng.sample(BROKER_IDS, 1)),
+            (rng.choice(COMMON_KINDS + ["throttle"]), rng.sample(BROKER_IDS, 1)),
+            (rng.choice(COMMON_KINDS), rng.sample(BROKER_IDS, rng.choice([2, 2, 4]))),
+            (rng.choice(COMMON_KINDS), rng.choice([[ACTIVE_CONTROLLER], rng.sample(CONTROLLER_IDS, rng.randint(1, 3))])),
+            ("control-delay", rng.sample(BROKER_IDS, 3)),
+        ]
+        rng.shuffle(faults)
+        if destructive_kind == "old-disk":
+            faults.insert(rng.randint(0, 4), ("copy-disk", destructive_targets))
+        for kind, targets in faults:
+            length_s = rng.choice([0.1, 0.5, 1, 2, 3, 5, 7, 12 if len(targets) == 1 else 2])
+            if start_s + length_s > duration_s:
+                return
+            if kind == "control-delay":
+                # Pausing the remaining broker makes the delayed ISR proposals stale.
+                length_s = 6
+                yield start_s + 1, "pause", list(set(BROKER_IDS) - set(targets)), 2.5
+            yield start_s, kind, targets, length_s
+            start_s += length_s + rng.uniform(2, 6) + (7 if targets == BROKER_IDS else 0)
+        if start_s + 25 < duration_s:
+            yield start_s, destructive_kind, destructive_targets, 0
+            start_s += 25
+
+
+def sleep_until(unix_time):
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def fetch_metrics():
+    try:
+        with urllib.request.urlopen("http://127.0.0.1:9404/metrics", timeout=1) as response:
+            return response.read().decode()
+    except (OSError, HTTPException):
+        return ""
+
+
+class Node:
+    def __init__(self, options):
+        self.options = options
+        self.process = None
+        self.rng = random.Random(f"{options.seed}-{options.node_id}")
+        self.data_directory = options.volume / "data"
+        self.filler_file = options.volume / "filler"
+        self.copy_directory = options.state / "old-disk"
+        self.replacement_marker = options.state / "pending-replacement"
+        self.control_file = options.state / "faults.properties"
+        self.config_file = options.state / "server.properties"
+
+    def log_event(self, event, **fields):
+        with open(self.options.output / "events.jsonl", "a") as log:
+            print(json.dumps({"time": time.time(), "node": self.options.node_id, "event": event, **fields}), file=log)
+
+    def write_config(self):
+        voters = ",".join(f"{i}@{host}:9093" for i, host in zip(CONTROLLER_IDS, self.options.controllers.split(",")))
+        lines = [f"node.id={self.options.node_id}", "cluster.id=fault-run", f"controller.quorum.voters={voters}",
+                 f"log.dirs={self.data_directory}", f"fault.injection.control.file={self.control_file}",
+                 "metrics.listener=127.0.0.1:9404"]
+        host = self.options.host
+        if self.options.node_id in CONTROLLER_IDS:
+            lines += ["process.roles=controller", "listeners=CONTROLLER://0.0.0.0:9093"]
+        else:
+            lines += ["process.roles=broker", "listeners=CLIENT://0.0.0.0:9092,INTERNAL://0.0.0.0:9094",
+                      f"advertised.listeners=CLIENT://{host}:9092,INTERNAL://{host}:9094",
+                      "inter.broker.listener.name=INTERNAL", "auto.create.topics.enable=false"]
+        self.config_file.write_text("\n".join(lines) + "\n")
+
+    def set_injected_fault(self, setting):
+        temporary_file = self.control_file.with_suffix(".tmp")
+        temporary_file.write_text(setting + "\n")
+        temporary_file.replace(self.control_file)
+
+    def start_process(self):
+        with open(self.options.output / "server.log", "a") as log:
+            self.process = subprocess.Popen([self.options.launcher, "server", self.config_file], stdout=log, stderr=log)
+        self.log_event("start", pid=self.process.pid)
+
+    def stop_process(self, signal_number=signal.SIGKILL):
+        self.process.send_signal(signal_number)
+        try:
+            self.process.wait(40)
+        except subprocess.TimeoutExpired:
+            self.log_event("shutdown-timeout")
+            self.process.kill()
+            self.process.wait()
+
+    def restart_if_exited(self, last_fault):
+        if self.process.poll() is not None:
+            self.log_event("exit", code=self.process.returncode, last_fault=last_fault)
+            self.start_process()
+
+    def hold_fault(self, kind, length_s):
+        """Logs an interval during all of which the fault was in effect."""
+        start_time = time.time()
+        time.sleep(length_s)
+        self.log_event("interval", kind=kind, start_time=start_time)
+
+    def finish_disk_replacement(self):
+        """Idempotent, so that a power loss never leaves a partly replaced directory."""
+        if not self.replacement_marker.exists():
+            return
+        shutil.rmtree(self.data_directory, ignore_errors=True)
+        if self.replacement_marker.read_text() == "old-disk":
+            shutil.copytree(self.copy_directory, self.data_directory)
+        subprocess.run(["sync", "-f", self.options.volume], check=True)
+        self.replacement_marker.unlink()
+
+    def copy_disk(self):
+        partial_directory = self.copy_directory.with_suffix(".partial")
+        for directory in (self.copy_directory, partial_directory):
+            shutil.rmtree(directory, ignore_errors=True)
+        shutil.copytree(self.data_directory, partial_directory)
+        partial_directory.rename(self.copy_directory)
+
+    def corrupt_segments(self):
+        segments = sorted(path for path in self.data_directory.glob("segments/*.log") if path.stat().st_size > 16384)
+        for path in self.rng.sample(segments, min(12, len(segments))):
+            with open(path, "r+b", buffering=0) as segment:
+                segment.seek(self.rng.randrange(path.stat().st_size - 8192))
+                segment.write(self.rng.choice([bytes(8192), self.rng.randbytes(1), self.rng.randbytes(512)]))
+                os.fsync(segment.fileno())
+
+    def fill_volume(self):
+        with open(self.filler_file, "wb") as filler:
+            position, chunk_bytes = 0, 1 << 30
+            while chunk_bytes >= 4096:
+                try:
+                    os.posix_fallocate(filler.fileno(), position, chunk_bytes)
+                    position += chunk_bytes
+                except OSError:
+                    chunk_bytes //= 2
+
+    def wait_until_healthy(self):
+        command = [self.options.launcher, "cluster", "status", "--command-config", self.config_file, "--wait", "35s"]
+        with open(self.options.output / "status.log", "a") as log:
+            return subprocess.run(command, stdout=log, stderr=log).returncode == 0
+
+    def apply_fault(self, kind, targets, length_s, index):
+        if kind in ("wipe", "old-disk", "corrupt"):
+            if (kind == "old-disk" and not self.copy_directory.exists()) or not self.wait_until_healthy():
+                self.log_event("skipped", kind=kind, index=index)
+                return
+        self.log_event("fault", kind=kind, targets=targets, index=index)
+        if kind in INJECTED_FAULTS:
+            self.set_injected_fault(INJECTED_FAULTS[kind])
+            self.hold_fault(kind, length_s)
+            self.set_injected_fault("")
+            if kind == "io-error":
+                self.stop_process()
+                self.start_process()
+        elif kind == "pause":
+            self.process.send_signal(signal.SIGSTOP)
+            self.hold_fault(kind, length_s)
+            self.process.send_signal(signal.SIGCONT)
+        elif kind == "full":
+            self.fill_volume()
+            self.hold_fault(kind, length_s + 3)
+            self.filler_file.unlink()
+        else:
+            self.apply_restart_fault(kind, length_s)
+
+    def apply_restart_fault(self, kind, length_s):
+        if kind == "staggered-kill":
+            time.sleep(self.rng.uniform(0, self.rng.choice([0.1, 0.4, 1.5])))
+        elif kind == "stall-then-kill":
+            # The replicas' durable logs end at different offsets.
+            delay_s = self.rng.uniform(0, 0.6)
+            time.sleep(delay_s)
+            self.set_injected_fault(INJECTED_FAULTS["stall"])
+            time.sleep(0.7 - delay_s)
+        self.stop_process(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        self.set_injected_fault("")
+        if kind in ("wipe", "old-disk"):
+            self.replacement_marker.write_text(kind)
+            self.finish_disk_replacement()
+        elif kind == "copy-disk":
+            self.copy_disk()
+        elif kind == "corrupt":
+            self.corrupt_segments()
+        else:
+            self.hold_fault("down", length_s)
+        self.start_process()
+
+    def save_metrics(self):
+        while True:
+            time.sleep(2)
+            pid = self.process.pid
+            counters = [line for line in fetch_metrics().splitlines() if line.startswith("runflat_") and "_total" in line]
+            if counters and pid == self.process.pid:
+                (self.options.output / f"counters-{pid}.txt").write_text("\n".join(counters) + "\n")
+
+    def is_target(self, targets):
+        if targets == [ACTIVE_CONTROLLER]:
+            return "\nrunflat_controller_active 1" in fetch_metrics()
+        return self.options.node_id in targets
+
+    def run_schedule(self):
+        self.log_event("boot")
+        self.filler_file.unlink(missing_ok=True)
+        self.set_injected_fault("")
+        self.finish_disk_replacement()
+        self.write_config()
+        self.start_process()
+        threading.Thread(target=self.save_metrics, daemon=True).start()
+        last_fault = None
+        for index, (start_s, kind, targets, length_s) in enumerate(build_schedule(self.options.seed, self.options.duration)):
+            start_time = self.options.start_at + start_s
+            if start_time < time.time() - 2:
+                continue
+            sleep_until(start_time)
+            self.restart_if_exited(last_fault)
+            if self.is_target(targets):
+                self.apply_fault(kind, targets, length_s, index)
+                last_fault = kind
+        self.log_event("schedule-end")
+        while True:
+            self.restart_if_exited(last_fault)
+            time.sleep(1)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--launcher", required=True, help="path of bin/runflat")
+    parser.add_argument("--node-id", type=int, required=True, choices=BROKER_IDS + CONTROLLER_IDS)
+    parser.add_argument("--host", required=True, help="advertised host name")
+    parser.add_argument("--controllers", required=True, help="the three controllers' hosts, comma-separated")
+    parser.add_argument("--volume", type=Path, required=True, help="a dedicated file system, which faults fill and wipe")
+    parser.add_argument("--state", type=Path, required=True, help="directory on another volume, for the old disk copy")
+    parser.add_argument("--output", type=Path, required=True, help="directory for logs, events and counters")
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--start-at", type=float, required=True, help="Unix time of the first fault")
+    parser.add_argument("--duration", type=float, required=True, help="seconds with faults")
+    options = parser.parse_args()
+    options.state.mkdir(parents=True, exist_ok=True)
+    options.output.mkdir(parents=True, exist_ok=True)
+    with open(options.state / "lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        Node(options).run_schedule()
+
+
+if __name__ == "__main__":
+    main()
