@@ -107,6 +107,31 @@ final class ResourceUsageTest {
     }
 
     @Test
+    void copiedBatchesInASegmentOfReferencesFillHalfAWindow() {
+        int ioBytes = 64 * 1024;
+        StorageConfig config = storage.config.withMemoryBudget(4 << 20);
+        storage.config = new StorageConfig(
+                config.memory(),
+                config.wal(),
+                new StorageConfig.Segments(ioBytes, 256 * 1024, 1024, 2 * 1024, 64 * 1024),
+                new StorageConfig.Sharing(1024, 0.2, 1_000, 1 << 30),
+                config.timing(),
+                config.scrub());
+        PartitionLog log = storage.startDirectory().createLog(0);
+        List<TestBatch> batches = new ArrayList<>(storage.appendCommittedBatches(log, 200, 500));
+        batches.addAll(storage.appendCommittedBatches(log, 500, 12_000));
+        storage.closeDirectory();
+        storage.startDirectory();
+
+        ByteBuf firstWindow = Unpooled.buffer();
+        storage.readOnce(storage.findLog(0), 0, Integer.MAX_VALUE, firstWindow);
+
+        assertThat(storage.listFiles(".data")).isNotEmpty();
+        assertThat(firstWindow.readableBytes()).isBetween(ioBytes / 2, ioBytes);
+        storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    @Test
     void smallFetchesOverManyLogsShareTheColdCacheWithoutThrashing() {
         int logCount = 40;
         int batchCount = 300;

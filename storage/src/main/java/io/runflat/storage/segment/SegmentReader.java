@@ -124,7 +124,7 @@ public final class SegmentReader {
             do {
                 chunk.appendBatch(scanner.getWindow(), scanner.getBatchIndex(), scanner.getBatchBytes());
                 endPosition = scanner.getNextPosition();
-            } while (scanner.nextBatch(false)
+            } while (scanner.nextBatch(allowsFurtherRead(segment, chunk))
                     && !scanner.isAtPlaceholder()
                     && chunk.hasSpace(scanner.getBatchBytes())
                     && scanner.loadBatch());
@@ -133,6 +133,11 @@ public final class SegmentReader {
             throw e;
         }
         return new ReadResult.Batches(chunk, endPosition);
+    }
+
+    /** A query is paced and allocated by its requested size, so a run of copied batches must not leave it nearly empty. */
+    private static boolean allowsFurtherRead(Segment segment, Chunk chunk) {
+        return segment.hasReferences() && chunk.getSizeBytes() < chunk.getCapacityBytes() / 2;
     }
 
     private static int chooseChunkBytes(SegmentScanner scanner, Segment segment, SegmentQuery.ReadBatches read) {

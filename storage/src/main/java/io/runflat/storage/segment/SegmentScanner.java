@@ -22,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  * A missing or short file looks like corruption. A referenced batch is read only by {@link #loadBatch}.
  */
 final class SegmentScanner implements Closeable {
+    /** The first read of a segment with references assumes its mean density. Copied batches need larger reads. */
+    private static final int READ_GROWTH_FACTOR = 4;
+
     private final DirectoryContext context;
     private final Segment segment;
     private final EpochHistory epochs;
     private final ReadBuffer readBuffer;
-    private final int readBytes;
+    private final int maxReadBytes;
     private final @Nullable FileHandle file;
+    private int readBytes;
     private @Nullable SegmentIndex index;
     private ByteBuf window = Unpooled.EMPTY_BUFFER;
     private long windowPosition;
@@ -47,6 +51,7 @@ final class SegmentScanner implements Closeable {
         this.segment = segment;
         this.epochs = epochs;
         this.readBuffer = readBuffer;
+        this.maxReadBytes = readBytes;
         this.readBytes = segment.hasReferences() ? scaleReadBytes(segment, readBytes) : readBytes;
         this.file = openIfPresent(context, segment);
     }
@@ -210,6 +215,7 @@ final class SegmentScanner implements Closeable {
             ByteBuffer buffer = readBuffer.prepareBuffer((int) (Blocks.alignUp(endPosition) - windowPosition));
             file.read(buffer, windowPosition);
             window = Unpooled.wrappedBuffer(buffer.flip());
+            readBytes = (int) Math.min(maxReadBytes, (long) READ_GROWTH_FACTOR * readBytes);
         }
         return isInWindow(position, length);
     }
