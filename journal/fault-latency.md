@@ -137,7 +137,71 @@ change for each, so a partition still reacts only at its next append.
 ## A pause during the return of leadership
 
 One pause in a long run on six brokers left a gap of 1,204 ms, also on partitions that the paused broker did not hold. It ended near
-the resume.
+the resume. Six brokers on one 8-core machine, at 10,000 messages/s, repeat it whenever the pause falls into the return of leadership
+to another, restarted broker:
+
+```sh
+bin/runflat bench run --brokers 6 --controllers 1 --partitions 600 --producers 2 --groups 1 --warm-up 20s --duration 40s \
+  --fault stop,node=1,at=5s,for=3s --fault pause,node=2,at=18s,for=3s
+```
+
+The guesses were a raised lag timeout, or connections waiting behind one append. Trace points refuted both: every timeout was below
+400 ms, no append took longer than that, and after the fencing the healthy brokers' new partitions stopped receiving requests. The
+cause is in the Java producer, 4.4:
+
+1. A handover's refusal makes it refresh its metadata, from which it also learns the fenced broker's successors.
+2. It sends them fresh batches whose predecessors are in flight to the paused broker. A successor must refuse those.
+3. A refused batch waits for its predecessors. `RecordAccumulator.drainBatchesForOneNode` stops at such a batch and starts there again
+   the next time, so **nothing is sent to that broker** until the paused one answers or the request times out.
+
+No answer to the fresh batch avoids this, so the controller removes the trigger. It starts no preferred handover while a broker is
+silent, for at most 30 s. A new leader also waited 1 s for the paused follower's subscription; it now uses the silence of that
+follower's session. Each run had three pauses, and versions alternated on three machines. The figure is a pause's longest gap on
+partitions that the paused broker followed or did not hold.
+
+| Version | Pauses | Gap, ms |
+|---|---|---|
+| Before | 36 | 963 to 3,326 |
+| Both changes | 36, half of them traced and not alternated | 291 to 416 in 31; 635, 745, 2,523, 2,540 and 2,687 |
+| Also no forced handover from a silent leader | 27 | 285 to 410 |
+
+The last change is reasoned, and its row may be partly luck, because two traced causes remain:
+
+- The broker hands over a partition and is paused before a client has learned of it. That was the 2,523 ms; the other four outliers were
+  not traced. Any other metadata refresh during the pause has the same effect.
+- The restarted broker is not yet in the ISR, so the paused one cannot be removed. Its partitions then block their connections for 1 s
+  before writes are refused. That is a double fault.
+
+The original run was not traced, so its cause is inferred from the same symptoms and the stop that preceded it.
+
+## Leadership moves on a slow network
+
+The fleet's misses were reproduced on six brokers of 2 cores, on separate machines that delay each packet by 3 to 11 ms. The load was
+4,000 messages/s on 48 partitions from three producers with `linger.ms=10`. A commit took about 25 ms and a produce request 50.
+Traces of every refused and retried batch showed:
+
+| Cause | Change | Effect in one traced run of each version |
+|---|---|---|
+| A failed directory was reported at the next 50 ms tick. Each batch held meanwhile is retried in a round trip of its own | It is reported at once | The longest hold fell from 75 to 48 ms, and refused batches per fault from 47–54 to 36–50 |
+| `EarlyAppends` waited 20 ms, but the predecessor came after a commit and a round trip, 45 to 55 ms. The client then backed off for 100 ms | It waits up to 100 ms, or 20 ms once it delays the response to a retry | Refusals by new leaders in seven faults fell from 28 to 2 |
+| An I/O error while a throttled peer is still outside the ISR: writes are refused until that peer has caught up, in the 200 ms steps of `CatchUpPacer`, and the client's backoff doubles meanwhile | Data of such a partition is not charged to the pacer | p99 fell from 1,343 to 688 ms |
+| A successor applies a failure election later than the old leader and refuses the redirected clients | A follower whose leader has closed its stream holds requests for 200 ms | None: the skew of up to 18 ms stayed below the round trip. A unit test covers it |
+
+Consumers were not a cause: each got one error per partition and read from the new leader as soon as it had data. Only the double fault
+gave seconds, which makes it the likely cause of the fleet's 2,179 ms. Three alternating runs of each version, as p99 in ms of led
+partitions in windows of 6 s:
+
+| Window | Count | Before | After |
+|---|---|---|---|
+| Outside the faults, with restarts and returns of leadership | 3 | 88 to 93 | 89 to 102 |
+| A cluster's first I/O error | 3 | 211 to 270 | 217 to 224 |
+| Later I/O errors | 9 | 122 to 198, median 176 | 130 to 176, median 139 |
+| Throttle | 9 | 91 to 155, median 116 | 98 to 142, median 123 |
+| I/O error 4 s after a peer's throttle ended | 3 | 1,360 to 1,532 | 729 to 799 |
+
+**The goal of 25% above healthy is still missed for I/O errors, and the throttle, which is near that limit, did not improve.** What remains
+is the election's round trip and two or three retries in series, 50 ms each. Not built: the old leader could forward its refused batches,
+which would turn the retries into duplicates and save about half of each.
 
 ## Open leads
 

@@ -57,6 +57,34 @@ that is served when a block arrives, none was.
 `max.connections` had no limit by default, so clients could take the descriptor that a segment write needs. That was found by
 reading, not by a failure.
 
+### A second attempt
+
+Probes beside the load measured the network's round trip, the event loops' delay, and the time to open a replication connection.
+The network stayed below 20 ms. The loops were late at the start of a reconnect, when 10,000 sockets close, and most in a JVM's first
+one, during which C2 takes a core for 2.5 s. Young collections then copy the new connections, in pauses of 10 to 50 ms. Metadata
+responses were 64% of the allocation.
+
+Two changes remain. Responses share each topic's partition list. `ConnectionPacer` starts client connections after their protocol is
+known, so the listener can accept faster and a replication connection passes the waiting clients. Times are ms, with three rounds a run:
+
+| Version | Runs | p99 of a load period | Other clients' worst second of a reconnect | Longest replication connect |
+|---|---|---|---|---|
+| Separate machines, before | 4 | 21 to 48 | 34 to 157 | 2,231 to 3,459 (3 runs) |
+| Accepting 8,000 per second and loop | 1 | 28 to 51 | 226 to 594 | Not measured |
+| Accepting 2,000 (chosen) | 3 | 22 to 36; 52 to 103 in one run | 39 to 114 | 1,056 to 1,981 |
+| The same with `MaxNewSize=48m` | 2 | 27 to 76 | 56 to 322 | 1,048 to 2,074 |
+| Before, with ZGC | 1 | 25 to 56 | 77 to 203 | Not measured |
+| Before, with `NewSize=192m` | 1 | 15 to 29 | 58 to 126 | Not measured |
+| One 8-core machine over loopback, before | 6 | Median 25; 1 of 18 above 50 | 22 to 254, median 55 | Not measured |
+| The same, chosen | 6 | Median 28; 4 of 18 above 50 | 29 to 272, median 63 | Not measured |
+
+A replication connection waits half as long, and all clients are served about 0.4 s sooner. **Latency did not improve, and may be slightly
+worse.** The machines' noise is larger than the difference: the median latency of one build moved between 9 and 22 ms within ten minutes.
+
+Accepting as fast as possible fails because registration and the collector's copying then add to the burst of closes. Pacing the closes
+was not built: Netty closes a reset socket inside its read, and epoll reports an established connection behind all the resets. Only a
+separate inter-broker listener keeps replication out of the clients' backlog entirely.
+
 ## The heap of consumer groups
 
 | Option | Verdict |
