@@ -1,4 +1,5 @@
 package io.runflat.storage.memory;
+import java.util.Objects;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.storage.StorageConfig;
@@ -88,7 +89,8 @@ public final class LogTail {
 
     /** Returns the chunk that contains {@code offset}, or null if the tail does not. */
     public @Nullable Chunk findChunk(long offset) {
-        return offset < getFirstOffset() || offset >= endOffset ? null : chunks.get(findChunkIndex(offset)).chunk;
+        boolean isInTail = offset < endOffset && (isInWritableChunk(offset) || offset >= getFirstOffset());
+        return isInTail ? findOwner(offset).chunk : null;
     }
 
     public void advanceCommittedOffset(long offset) {
@@ -155,7 +157,7 @@ public final class LogTail {
         long offset = flushedOffset;
         long remainingBytes = maxBytes;
         while (offset < limitOffset) {
-            TailChunk owner = chunks.get(findChunkIndex(offset));
+            TailChunk owner = findOwner(offset);
             int start = owner.chunk.findPosition(offset);
             int limitBytes = Math.clamp(remainingBytes, 0, Integer.MAX_VALUE);
             int end = owner.chunk.findRunEnd(start, limitOffset, limitBytes, runs.isEmpty());
@@ -192,8 +194,17 @@ public final class LogTail {
         if (offset == endOffset) {
             return endPosition;
         }
-        TailChunk owner = chunks.get(findChunkIndex(offset));
+        TailChunk owner = findOwner(offset);
         return owner.logicalPosition + owner.chunk.findPosition(offset);
+    }
+
+    /** Most lookups end here, without the CPU cache misses of the list and its oldest chunk. */
+    private boolean isInWritableChunk(long offset) {
+        return writableChunk != null && offset >= writableChunk.chunk.getBaseOffset();
+    }
+
+    private TailChunk findOwner(long offset) {
+        return isInWritableChunk(offset) ? Objects.requireNonNull(writableChunk) : chunks.get(findChunkIndex(offset));
     }
 
     private int findChunkIndex(long offset) {
