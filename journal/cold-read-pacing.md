@@ -43,7 +43,9 @@ which it saturated, at about 1.1 GB/s of reads and writes. A slow disk makes the
 The age of the oldest unsynced append covers the disk well below the 30 ms of `IoScheduler`, which stays for volumes with a hard cap.
 
 The limit is a function of the delay, not an integrating controller, which would sink to its minimum on any machine whose delay is always
-above the target. The minimum follows the append rate, since a fixed one would keep a follower behind for ever. The pacer starts each replay at
+above the target. A fixed minimum would keep a follower behind for ever. The first minimum was two thirds of the shard's append rate, and a
+review showed that three lagging groups, or one with a single replica, need more. It now counts each waiting reader's own log.
+ The pacer starts each replay at
 32 MB/s per shard, and so replaces the slow start of `IoScheduler`. The cost is replay speed on a broker at its peak load.
 
 ## Tried without a gain

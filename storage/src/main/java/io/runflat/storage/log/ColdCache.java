@@ -48,6 +48,9 @@ final class ColdCache {
     private final Queue<Runnable> queuedQueries = new ArrayDeque<>();
     private int runningCount;
     private boolean waitingForPacer;
+    /** The sum, over queued and running queries, of their log's append rate. */
+    private long pendingGrowthRate;
+
     private long usedBytes;
     private long tickTimeMs;
 
@@ -75,9 +78,17 @@ final class ColdCache {
 
     /** {@code query} is evaluated when it starts. {@code callback} runs on the shard's loop. */
     void submitQuery(
-            Segment segment, EpochHistory epochs, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
+            Segment segment,
+            EpochHistory epochs,
+            long growthRate,
+            Supplier<SegmentQuery> query,
+            Consumer<ReadResult> callback) {
         services.scrubPacer().recordForegroundRead();
-        queuedQueries.add(() -> startQuery(segment, epochs, query.get(), callback));
+        pendingGrowthRate += growthRate;
+        queuedQueries.add(() -> startQuery(segment, epochs, query.get(), result -> {
+            pendingGrowthRate -= growthRate;
+            callback.accept(result);
+        }));
         startQueuedQueries();
     }
 
@@ -138,7 +149,7 @@ final class ColdCache {
     private void startQuery(Segment segment, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
         runningCount++;
         if (query instanceof SegmentQuery.ReadBatches read) {
-            pacer.recordRead(Math.min(read.sizeBytes(), segment.batchBytes()));
+            pacer.recordRead(Math.min(read.sizeBytes(), segment.batchBytes()), pendingGrowthRate);
         }
         services.segmentReader()
                 .submitQuery(

@@ -25,10 +25,15 @@ final class ColdLogReader {
     private final ColdCache cache;
     private final NavigableMap<Long, Window> windowsByBaseOffset = new TreeMap<>();
     private final Set<Long> loadingOffsets = new HashSet<>();
+    private long growthStartMs;
+    private long growthStartPosition;
+    private long growthRate;
 
     ColdLogReader(WalBackedLog log, ColdCache cache) {
         this.log = log;
         this.cache = cache;
+        this.growthStartMs = cache.getLoop().getClock().getMonotonicMs();
+        this.growthStartPosition = log.state.tail.getEndPosition();
     }
 
     @Nullable
@@ -72,7 +77,7 @@ final class ColdLogReader {
     /** Reports corruption to the listener. The result is {@code Unavailable} if the log's data was discarded meanwhile. */
     void submitQuery(Segment segment, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
         int generation = log.getGeneration();
-        cache.submitQuery(segment, log.state.epochs.createCopy(), query, result -> {
+        cache.submitQuery(segment, log.state.epochs.createCopy(), measureGrowthRate(), query, result -> {
             if (generation != log.getGeneration()) {
                 if (result instanceof ReadResult.Batches batches) {
                     batches.chunk().releaseBuffer();
@@ -93,6 +98,18 @@ final class ColdLogReader {
 
     void forgetWindow(Window window) {
         windowsByBaseOffset.remove(window.chunk.getBaseOffset());
+    }
+
+    /** Returns the log's append rate in bytes per second, over a period of at least a second. */
+    private long measureGrowthRate() {
+        long elapsedMs = cache.getLoop().getClock().getMonotonicMs() - growthStartMs;
+        if (elapsedMs >= 1000) {
+            long position = log.state.tail.getEndPosition();
+            growthRate = 1000 * Math.max(0, position - growthStartPosition) / elapsedMs;
+            growthStartMs += elapsedMs;
+            growthStartPosition = position;
+        }
+        return growthRate;
     }
 
     private long findPositionHint(Segment segment, long offset) {

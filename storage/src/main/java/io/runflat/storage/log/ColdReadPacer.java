@@ -26,14 +26,13 @@ final class ColdReadPacer {
 
     private static final double RATE_AT_TARGET = 32e6;
     private static final double MIN_RATE = 8e6;
-    /** Twice what a shard with three replicas per partition leads, so that a lagging reader catches up. */
-    private static final double MIN_RATE_PER_APPEND_RATE = 2.0 / 3;
+    private static final double MIN_RATE_PER_GROWTH_RATE = 1.5;
 
     private final EventLoop loop;
     private final LongUnaryOperator walWaitNanos;
     private double baselineDelayNanos;
     private double delayNanos;
-    private double appendRate;
+    private boolean appending;
     private long nextReadNanos;
     private boolean probing;
 
@@ -45,8 +44,8 @@ final class ColdReadPacer {
     }
 
     /** Without appends there is no live traffic to protect, and reads are not paced. */
-    void setAppendRate(double bytesPerSecond) {
-        appendRate = bytesPerSecond;
+    void setAppending(boolean hasRecentAppends) {
+        appending = hasRecentAppends;
         if (!probing) {
             scheduleProbe();
         }
@@ -57,19 +56,20 @@ final class ColdReadPacer {
         return Math.max(0, nextReadNanos - loop.getClock().getMonotonicNanos());
     }
 
-    void recordRead(long sizeBytes) {
+    /** {@code growthRate} sums the append rate of each waiting reader's log. Reads outpace it, so that all catch up. */
+    void recordRead(long sizeBytes, long growthRate) {
+        double rate = Math.max(getRateLimit(), MIN_RATE_PER_GROWTH_RATE * growthRate);
         // A read that started late keeps that time as credit.
         long startNanos = Math.max(nextReadNanos, loop.getClock().getMonotonicNanos() - PROBE_INTERVAL_NANOS);
-        nextReadNanos = startNanos + (long) (sizeBytes / getRateLimit() * NANOS_PER_SECOND);
+        nextReadNanos = startNanos + (long) (sizeBytes / rate * NANOS_PER_SECOND);
     }
 
     /** The cube holds the delay near the target, and needs no state that could wind up. */
     private double getRateLimit() {
-        if (appendRate == 0) {
+        if (!appending) {
             return Double.POSITIVE_INFINITY;
         }
-        double minRate = Math.max(MIN_RATE, MIN_RATE_PER_APPEND_RATE * appendRate);
-        return Math.max(minRate, RATE_AT_TARGET * Math.pow(getTargetDelayNanos() / delayNanos, 3));
+        return Math.max(MIN_RATE, RATE_AT_TARGET * Math.pow(getTargetDelayNanos() / delayNanos, 3));
     }
 
     private double getTargetDelayNanos() {
@@ -81,7 +81,7 @@ final class ColdReadPacer {
     }
 
     private void scheduleProbe() {
-        probing = appendRate > 0;
+        probing = appending;
         if (probing) {
             long nowNanos = loop.getClock().getMonotonicNanos();
             long intervalNanos = isIdle(nowNanos) ? IDLE_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;

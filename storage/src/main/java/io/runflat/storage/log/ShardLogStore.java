@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The logs of one shard and their periodic maintenance. Owned by the shard's event loop, except where noted. */
 public final class ShardLogStore implements LogStore {
     private static final long SLOW_WAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long RECENT_APPEND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final DirectoryServices services;
     final StorageConfig config;
@@ -222,7 +223,7 @@ public final class ShardLogStore implements LogStore {
 
     private void runTick() {
         if (status.isStopped()) {
-            coldReadPacer.setAppendRate(0);
+            coldReadPacer.setAppending(false);
             return;
         }
         loop.scheduleMs(config.timing().tickMs(), this::runTick);
@@ -231,10 +232,10 @@ public final class ShardLogStore implements LogStore {
         backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
         memory.evictExcess();
         coldCache.expireWindows(tickTimeMs);
+        coldReadPacer.setAppending(submitter.hasSubmittedWithin(RECENT_APPEND_NANOS));
         flusher.relieveMemory(logs.values());
         scrubber.runTick();
         if (tickTimeMs - lastRetentionMs >= config.timing().retentionCheckMs()) {
-            coldReadPacer.setAppendRate(1000.0 * submitter.takeSubmittedBytes() / (tickTimeMs - lastRetentionMs));
             lastRetentionMs = tickTimeMs;
             applyRetention();
             producerExpirer.publishCount(logs.values());

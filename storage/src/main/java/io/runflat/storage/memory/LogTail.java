@@ -1,10 +1,10 @@
 package io.runflat.storage.memory;
-import java.util.Objects;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +51,11 @@ public final class LogTail {
 
     public long getEndOffset() {
         return endOffset;
+    }
+
+    /** The bytes that the tail has received since its last reset, without truncated ones. */
+    public long getEndPosition() {
+        return endPosition;
     }
 
     public long getFlushableBytes() {

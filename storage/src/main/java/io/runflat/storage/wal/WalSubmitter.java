@@ -22,23 +22,20 @@ public final class WalSubmitter {
     private List<WalEntry> openEntries = new ArrayList<>();
     private long openSinceNanos;
     private long unsyncedBytes;
-    private long submittedBytes;
     private volatile long waitingSinceNanos = NOT_WAITING;
 
     public WalSubmitter(EventLoop loop, WalWriter writer) {
         this.loop = loop;
         this.writer = writer;
+        this.openSinceNanos = loop.getClock().getMonotonicNanos();
     }
 
     public long getUnsyncedBytes() {
         return unsyncedBytes;
     }
 
-    /** Returns the bytes submitted since the last call. */
-    public long takeSubmittedBytes() {
-        long byteCount = submittedBytes;
-        submittedBytes = 0;
-        return byteCount;
+    public boolean hasSubmittedWithin(long periodNanos) {
+        return loop.getClock().getMonotonicNanos() - openSinceNanos < periodNanos;
     }
 
     /** The age of the oldest entry that is not durable. Thread-safe. */
@@ -55,14 +52,12 @@ public final class WalSubmitter {
         entry.submittedNanos = openSinceNanos;
         openEntries.add(entry);
         unsyncedBytes += entry.payloadBytes;
-        submittedBytes += entry.payloadBytes;
     }
 
     /** Adds the bytes that follow the payload of an open entry. */
     public void extendEntry(WalEntry entry, int byteCount) {
         entry.payloadBytes += byteCount;
         unsyncedBytes += byteCount;
-        submittedBytes += byteCount;
     }
 
     /** Causes a commit, and runs {@code callback} once all entries submitted so far are durable. */

@@ -13,11 +13,12 @@ final class ColdReadPacerTest {
     private final SimulationScheduler simulation = new SimulationScheduler(1);
     private final SimulatedEventLoop loop = simulation.createProcess("broker").createLoop("shard");
     private long walWaitNanos;
+    private long growthRate;
     private final ColdReadPacer pacer = new ColdReadPacer(loop, _ -> walWaitNanos);
 
     @Test
     void responsiveLoopDoesNotLimitReads() {
-        startAppends(1e6, 100);
+        startAppends(100);
         readForOneSecond();
 
         assertThat(readForOneSecond()).isEqualTo(UNPACED_MB_PER_SECOND);
@@ -25,10 +26,10 @@ final class ColdReadPacerTest {
 
     @Test
     void readsAreNotPacedWithoutAppends() {
-        startAppends(1e6, 100);
+        startAppends(100);
         setLoopDelayMicros(3_000);
         readForOneSecond();
-        pacer.setAppendRate(0);
+        pacer.setAppending(false);
         readForOneSecond();
 
         assertThat(readForOneSecond()).isEqualTo(UNPACED_MB_PER_SECOND);
@@ -37,7 +38,7 @@ final class ColdReadPacerTest {
     /** The model: each MB/s of the last 100 ms adds 20 µs to a delay of 600 µs, so 40 MB/s reach the target. */
     @Test
     void rateSettlesWhereTheDelayMeetsTheTarget() {
-        startAppends(1e6, 600);
+        startAppends(600);
         for (int step = 0; step < 100; step++) {
             int mbPerSecond = 10 * readForMs(100);
             setLoopDelayMicros(600 + 20L * mbPerSecond);
@@ -48,8 +49,9 @@ final class ColdReadPacerTest {
     }
 
     @Test
-    void overloadedLoopStillReadsFasterThanItsLedPartitionsGrow() {
-        startAppends(90e6, 100);
+    void overloadedLoopStillReadsFasterThanTheLogsGrow() {
+        startAppends(100);
+        growthRate = 40_000_000;
         setLoopDelayMicros(8_000);
         readForOneSecond();
 
@@ -58,7 +60,7 @@ final class ColdReadPacerTest {
 
     @Test
     void slowWalLimitsReadsUntilItRecovers() {
-        startAppends(1e6, 100);
+        startAppends(100);
         walWaitNanos = 15_000_000;
         readForOneSecond();
         assertThat(readForOneSecond()).isEqualTo(8);
@@ -70,7 +72,7 @@ final class ColdReadPacerTest {
 
     @Test
     void delayThatPrecedesTheReplayIsNotChargedToIt() {
-        startAppends(1e6, 3_000);
+        startAppends(3_000);
         readForMs(3_000);
         assertThat(readForOneSecond()).isBetween(55, 65);
 
@@ -82,16 +84,16 @@ final class ColdReadPacerTest {
     @Test
     void readsStartSlowlyAfterEachIdlePeriod() {
         for (int round = 0; round < 2; round++) {
-            startAppends(1e6, 100);
+            startAppends(100);
             assertThat(readForMs(100)).isBetween(3, 8);
             readForOneSecond();
             assertThat(readForOneSecond()).isEqualTo(UNPACED_MB_PER_SECOND);
         }
     }
 
-    private void startAppends(double bytesPerSecond, long loopDelayMicros) {
+    private void startAppends(long loopDelayMicros) {
         setLoopDelayMicros(loopDelayMicros);
-        pacer.setAppendRate(bytesPerSecond);
+        pacer.setAppending(true);
         simulation.runForMs(60_000);
     }
 
@@ -108,7 +110,7 @@ final class ColdReadPacerTest {
         int readCount = 0;
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             if (pacer.getWaitNanos() == 0) {
-                pacer.recordRead(READ_BYTES);
+                pacer.recordRead(READ_BYTES, growthRate);
                 readCount++;
             }
             simulation.runForMs(1);
