@@ -24,7 +24,7 @@ Options for the expired producer:
   two connections each lose the first batch that way and then deliver the second.
 
 At first, any other gap got `OUT_OF_ORDER_SEQUENCE_NUMBER` at once. A [fault run](fault-testing.md#final-pass) then found duplicates,
-so every gap is now retriable once.
+so every gap became retriable once. That was not enough, and the overtaking lost records; see [Sequence gaps](sequence-gaps.md).
 
 No mismatch: the other Produce errors, and those of Fetch, ListOffsets and OffsetForLeaderEpoch, against both clients; those of
 FindCoordinator, JoinGroup, Heartbeat and the offset APIs against librdkafka. Other clients were not read.
