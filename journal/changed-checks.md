@@ -44,6 +44,12 @@ at commit 733412d they failed only 0 and 1 of 2,000 seeds.
 | `IdempotenceTest`: a sequence gap is retriable once | As strict: each case names both exact errors, in order |
 | The bench retries the creation of a topic with a random name | As strict: only retriable errors are retried, before the measurement and within its timeout |
 | `LogReconciliationTest`, 1,500 to 15,000 records | Stricter: the same assertions on a longer catch-up |
+| `IdempotenceTest`: a gap needs three attempts on one connection | As strict: each attempt has one exact result. No test fixed the delay of 2 s, and one now does |
+| The simulator accepts any encoding of a renumbered batch | As strict: other producers' batches have one encoding, and a renumbering itself fails the run |
+| [The wiped follower](#the-wiped-follower-in-isrproposaltest) in `IsrProposalTest`; idempotent producers in `RepairTest` | As strict: only the set-up changed |
+| [The simulator's consumer](#the-simulators-consumer-after-the-faults) fetches without pauses after the faults | As strict for a blocked read, since only a fetch that advanced is repeated at once. Slow reads now have the part of the deadline that the pauses took |
+| The slow start moves from `IoSchedulerTest` to `ColdReadPacerTest` | As strict: the initial rate is still bounded from both sides, and the full rate is due sooner |
+| `RecoveryTest` replaces `CrashModelTest` for the mutation `recovery-sync` | Stricter: it no longer depends on a random schedule |
 
 ## The simulator's consumer after the faults
 
