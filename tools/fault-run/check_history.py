@@ -219,6 +219,16 @@ class HistoryChecker:
             elif kind == "churn-offset" and fields[1] >= 0:
                 self.report_violation("DELETED_COMMIT", path.stem, event_time, *fields)
 
+    def check_log_start(self, path):
+        requested_offset = acknowledged_offset = 0
+        for kind, event_time, fields in self.read_history(path):
+            if kind == "delete-request":
+                requested_offset = fields[0]
+            elif kind == "delete-ack":
+                acknowledged_offset = fields[0]
+            elif kind == "log-start" and not acknowledged_offset <= fields[0] <= requested_offset:
+                self.report_violation("WRONG_LOG_START", path.stem, event_time, fields[0], acknowledged_offset, requested_offset)
+
     def check_broker_lists(self, path):
         """After an empty list, librdkafka discards all brokers and never reconnects."""
         for kind, event_time, fields in self.read_history(path):
@@ -237,7 +247,7 @@ class HistoryChecker:
     def check_all(self):
         for prefix, check in [("final", self.check_final_log), ("producer", self.check_producer), ("tail", self.check_tail_consumer),
                               ("committer", self.check_committer), ("churn", self.check_topic_churn),
-                              ("metadata", self.check_broker_lists)]:
+                              ("deleter", self.check_log_start), ("metadata", self.check_broker_lists)]:
             for path in self.list_histories(prefix):
                 check(path)
         for record_id, position in self.positions.items():

@@ -15,8 +15,8 @@ import threading
 import time
 from pathlib import Path
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, NewTopic
+from confluent_kafka import OFFSET_INVALID, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
 
 TOPIC = "librdkafka-history"
 PARTITIONS = range(48)
@@ -209,6 +209,34 @@ class Recorder:
                 self.commit_offsets(consumer, self.name, self.name, {0: generation})
             consumer.close()
 
+    def run_record_deletion(self):
+        """Deletes all but the last acknowledged record every 2 s, and polls the log start in between.
+
+        The admin client returns OFFSET_INVALID instead of an error when it reaches no leader.
+        """
+        def request_deletion(offset):
+            self.record_event("delete-request", offset)
+            for future in admin.delete_records([TopicPartition(self.name, 0, offset)], request_timeout=5).values():
+                if future.result(10).low_watermark != OFFSET_INVALID:
+                    self.record_event("delete-ack", offset, future.result().low_watermark)
+
+        admin = AdminClient(self.config)
+        admin.create_topics([NewTopic(self.name, 1, 3)])[self.name].result()
+        producer = Producer({**self.config, **SHORT_TIMEOUTS, "enable.idempotence": True})
+        offsets = [0]
+        for index in itertools.takewhile(lambda _: self.is_running(), itertools.count(1)):
+            time.sleep(0.05)
+            producer.produce(self.name, b"value", partition=0, on_delivery=lambda _, message: offsets.append(message.offset() or 0))
+            producer.poll(0)
+            try:
+                if index % 40 == 0:
+                    request_deletion(max(offsets))
+                for future in admin.list_offsets({TopicPartition(self.name, 0): OffsetSpec.earliest()}, request_timeout=5).values():
+                    if future.result(10).offset != OFFSET_INVALID:
+                        self.record_event("log-start", future.result().offset)
+            except (KafkaException, TimeoutError):
+                continue
+
     def poll_broker_list(self, address):
         """Records each change of the broker count in one broker's Metadata v1 responses, which librdkafka does not expose."""
         host, port = address.split(":")
@@ -291,6 +319,7 @@ def main():
         start_recorder(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
         *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in range(4)),
         *(start_recorder(options, f"churn-{index}", Recorder.run_topic_churn) for index in range(4)),
+        *(start_recorder(options, f"deleter-{index}", Recorder.run_record_deletion) for index in range(4)),
         *(start_recorder(options, f"metadata-{index}", Recorder.poll_broker_list, address)
           for index, address in enumerate(options.bootstrap_server.split(","))),
     ]

@@ -21,6 +21,7 @@ def build_histories(stored_sequences=(0, 1, 2)):
         "tail": build_reads(stored_sequences),
         "member": [["assign", 9, [0]], *build_reads(stored_sequences), ["commit", 13, "g", 0, 2, True, 12.9]],
         "committer": [["commit", 1, "g", 0, 1, True, 1], ["commit", 2, "g", 0, 2, True, 2], ["offsets", 3, "g", [[0, 2]]]],
+        "deleter": [["delete-request", 1, 5], ["delete-ack", 1, 5], ["delete-request", 2, 9], ["log-start", 3, 9]],
         "metadata": [["broker-count", 1, 4]],
         "churn": [["churn-read", 1, 1, ["1:0"]], ["commit", 1, "g", 0, 1, True, 1], ["churn-offset", 2, 2, -1]],
     }
@@ -66,6 +67,8 @@ class HistoryCheckerTest(unittest.TestCase):
             ("DELETED_RECORD", "churn", [["churn-read", 3, 2, ["1:0"]]]),
             ("DELETED_COMMIT", "churn", [["churn-offset", 3, 2, 1]]),
             ("EMPTY_BROKER_LIST", "metadata", [["broker-count", 2, 0]]),
+            ("WRONG_LOG_START", "deleter", [["log-start", 4, 4]]),
+            ("WRONG_LOG_START", "deleter", [["log-start", 4, 10]]),
             ("PRODUCER_ERROR", "producer", [["fatal", 12, "p", "sequence error"]]),
             ("UNANSWERED_SEND", "producer", [["send", 12, "p:3", 0]]),
             ("READ_ERROR", "tail", [["read-error", 13, 0, "_LOG_TRUNCATION", ""]]),
