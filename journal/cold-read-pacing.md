@@ -48,6 +48,16 @@ review showed that three lagging groups, or one with a single replica, need more
  The pacer starts each replay at
 32 MB/s per shard, and so replaces the slow start of `IoScheduler`. The cost is replay speed on a broker at its peak load.
 
+## Catch-up
+
+A follower's catch-up reads through the same pacer. p99 in ms of led partitions in the recovery window, at 75,000 messages/s, in two alternating
+runs with the first minimum:
+
+| After | Unpaced | Paced | Recovery time, unpaced and paced |
+|---|---|---|---|
+| A 5 s stall | 69, 77 | 35, 44 | 18.7 and 18.6 s |
+| I/O errors and a restart | 68, 58 | 40, 54 | 9.7 to 11.3 s and 9.0 to 11.7 s |
+
 ## Tried without a gain
 
 | Change | Result |

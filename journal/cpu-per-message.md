@@ -145,3 +145,24 @@ compiled as traps, and hitting them discards the hot methods. One run each at 75
 The first two runs were disturbed by their host, so this table does not isolate the gain. It agrees with the pair of runs in
 [fault-latency.md](fault-latency.md), and costs no visible CPU, so traps are off. The replay's excess is its first second: later
 seconds had a p99 of 20 to 42 ms.
+
+## More CPU than the first version
+
+Three stall runs showed 14 to 20% more CPU per message than the first version. It was reproduced with brokers of one core at 30,000
+messages/s: on three machines, two alternating runs each, with a profiler attached and 60 s of warm-up.
+
+| Version | Mean CPU, µs | Range |
+|---|---|---|
+| First version | 55.7 | 51.4 to 59.5 |
+| `ce2962d` | 62.6 | 55.4 to 69.9 |
+| The same with uncommon traps | 59.7 | 55.3 to 67.2 |
+| The same with huge pages and compact object headers instead | 60.0 | 56.9 to 68.2 |
+
+The profiles show no single cause. Code compiled without traps may explain about 5%, which is the price of a steady first fault. A first
+profile blamed `ProducerTable.findRow` for 7%. That was a wrong stack walk: the samples were page faults in a copy. Until the tail cache has
+filled once, its first touch takes about a fifth of the CPU on these machines, so short runs overstate the cost.
+
+`LogTail` looked at its oldest chunk for every tail read, which was about 1% of the samples, and now looks in its writable chunk first. Six more runs of each gave
+54.1 µs with that change, 57.2 for `ce2962d`, and 56.9 with the change and compact headers, which therefore stay off. Other commits and the generator's
+flags also differed, so the change alone is not shown to gain 5%. With two cores and 75,000 messages/s, one pair of runs gave 50.2 µs for the
+first version and 50.7 before the change.
