@@ -27,6 +27,10 @@ public final class LocalFileSystem implements FileSystem {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalFileSystem.class);
     private static final String DEVICE_ATTRIBUTE = "unix:dev";
 
+    /** Direct, because JDK 25 leaks its temporary buffers in direct I/O with a heap buffer. */
+    private static final ByteBuffer EMPTY_BUFFER =
+            Blocks.allocateBuffer(BLOCK_SIZE).slice(0, 0);
+
     private final AtomicBoolean fallbackReported = new AtomicBoolean();
 
     /** The option is exported by {@code jdk.unsupported}, but naming it causes a warning that cannot be suppressed. */
@@ -85,7 +89,7 @@ public final class LocalFileSystem implements FileSystem {
         try {
             channel = FileChannel.open(file, directOptions);
             // The JDK rejects this position if the file system's block size exceeds BLOCK_SIZE.
-            channel.read(ByteBuffer.allocate(0), BLOCK_SIZE);
+            channel.read(EMPTY_BUFFER.duplicate(), BLOCK_SIZE);
             return channel;
         } catch (IOException | UnsupportedOperationException e) {
             if (channel != null) {
