@@ -93,6 +93,7 @@ seeds. It now runs after the final reads.
 
 One of the 10,000 seeds found an unrelated fault. A broker that waited for a stalled disk during its shutdown still held a read
 lease, although the controller took its process for ended and released a deleted topic's name. `BrokerNode.close` now ends the leases first.
+On commit 6824530, seeds 1,001 to 51,000 pass, with 4,649,098,940 events and 44,117 gaps of known producers.
 
 ## A consumer that skipped records
 
