@@ -9,6 +9,7 @@ import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -34,6 +35,30 @@ final class LocalFileSystemTest {
             assertThat(file.read(Blocks.allocateBuffer(BLOCK_SIZE), 8 * BLOCK_SIZE))
                     .isZero();
         }
+    }
+
+    /** A buffered read leaves a temporary buffer in the JDK's cache, which direct I/O with a heap buffer would leak. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void directOpenLeaksNoNativeMemory() throws IOException {
+        int roundCount = 64;
+        ByteBuffer content = ByteBuffer.allocate(8 << 20);
+        Path path = Files.write(directory.resolve("file"), content.array());
+        long initialBytes = readAnonymousMemoryBytes();
+
+        for (int round = 0; round < roundCount; round++) {
+            try (FileHandle file = fileSystem.openFile(path, OpenMode.BUFFERED_READ)) {
+                file.read(content.clear(), 0);
+            }
+            fileSystem.openFile(path, OpenMode.DIRECT_READ).close();
+        }
+
+        assertThat(readAnonymousMemoryBytes() - initialBytes).isLessThan((long) roundCount * content.capacity() / 4);
+    }
+
+    private static long readAnonymousMemoryBytes() throws IOException {
+        String status = Files.readString(Path.of("/proc/self/status"));
+        return 1024 * Long.parseLong(status.replaceAll("(?s).*RssAnon:\\s*(\\d+).*", "$1"));
     }
 
     @Test
