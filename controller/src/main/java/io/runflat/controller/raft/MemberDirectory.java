@@ -154,7 +154,15 @@ final class MemberDirectory implements Closeable {
         return StorageState.INTACT;
     }
 
+    /**
+     * On a full disk, Ratis can replace the term file with an empty one. The log is then still complete, and the
+     * {@link StartupGate} bounds the lost term and vote as it does for an old disk.
+     */
     private long readTerm() throws IOException {
+        if (Files.size(termFile) == 0) {
+            LOG.warn("{} is empty after a failed write. Taking the term from the log and the peers", termFile);
+            return 0;
+        }
         Properties properties = new Properties();
         try (Reader reader = Files.newBufferedReader(termFile, StandardCharsets.ISO_8859_1)) {
             properties.load(reader);

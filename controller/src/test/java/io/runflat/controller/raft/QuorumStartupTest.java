@@ -4,6 +4,7 @@ import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.controller.log.MetadataLog.Position;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,24 @@ class QuorumStartupTest {
 
             quorum.startAllMembers();
             quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
+    /** An election while the disks are full leaves these files empty. */
+    @Test
+    void retainsLogsWhenAllTermFilesAreEmpty() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            long previousTerm = quorum.commitEntries(3).getPosition().term();
+            quorum.killAllMembers();
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                Files.write(quorum.findFiles(nodeId, "raft-meta").getFirst(), new byte[0]);
+            }
+
+            quorum.startAllMembers();
+            assertThat(quorum.commitEntries(1).getPosition().term()).isGreaterThan(previousTerm);
             quorum.assertConvergence();
         }
     }
