@@ -53,8 +53,12 @@ def build_schedule(seed, duration_s):
         rng.shuffle(faults)
         if destructive_kind == "old-disk":
             faults.insert(rng.randint(0, 4), ("copy-disk", destructive_targets))
+        if destructive_kind == "corrupt":
+            faults.insert(1, ("full-election", CONTROLLER_IDS))
         for kind, targets in faults:
             length_s = rng.choice([0.1, 0.5, 1, 2, 3, 5, 7, 12 if len(targets) == 1 else 2])
+            if kind == "full-election":
+                length_s = 9
             if start_s + length_s > duration_s:
                 return
             if kind == "control-delay":
@@ -166,14 +170,21 @@ class Node:
                 os.fsync(segment.fileno())
 
     def fill_volume(self):
-        with open(self.filler_file, "wb") as filler:
-            position, chunk_bytes = 0, 1 << 30
+        with open(self.filler_file, "ab") as filler:
+            position, chunk_bytes = filler.tell(), 1 << 30
             while chunk_bytes >= 4096:
                 try:
                     os.posix_fallocate(filler.fileno(), position, chunk_bytes)
                     position += chunk_bytes
                 except OSError:
                     chunk_bytes //= 2
+
+    def keep_volume_full(self, length_s):
+        """Also takes the blocks that the node frees."""
+        end_time = time.time() + length_s
+        while time.time() < end_time:
+            self.fill_volume()
+            time.sleep(0.005)
 
     def wait_until_healthy(self):
         command = [self.options.launcher, "cluster", "status", "--command-config", self.config_file, "--wait", "35s"]
@@ -200,6 +211,15 @@ class Node:
         elif kind == "full":
             self.fill_volume()
             self.hold_fault(kind, length_s + 3)
+            self.filler_file.unlink()
+        elif kind == "full-election":
+            is_active = self.is_target([ACTIVE_CONTROLLER])
+            self.keep_volume_full(0.1)
+            if is_active:
+                self.process.send_signal(signal.SIGSTOP)
+            self.keep_volume_full(length_s / 2)
+            self.process.send_signal(signal.SIGCONT)
+            self.keep_volume_full(length_s / 2)
             self.filler_file.unlink()
         else:
             self.apply_restart_fault(kind, length_s)
