@@ -53,6 +53,55 @@ This is a quarter less than with two shards, in a separate run on a later commit
 The generators are as loaded as the brokers: 2 of 3 cores for 10,000 messages/s over 120 connections, with a client thread
 waiting for a core about 40% of the time. The relay has neither a disk nor a request per fetch. We did not separate these shares.
 
+## Replay of a few partitions
+
+Two runs had shown 44.6 and 22.2 MiB/s against Kafka's 46.7 and 30.2. A consumer that counted the partitions and bytes of each response, and `ss` on
+the broker, tested the guesses:
+
+| Guess | Finding |
+|---|---|
+| Smaller responses, or long polls | No. From memory, both systems return 260 KB per fetch, in 7.1 to 7.4 ms |
+| Round trips per fetch | Yes, for both. The consumer's receive window is about 120 KB. With `receive.buffer.bytes=-1`, 29 MiB/s became 54 on Runflat and 60 on Kafka |
+| Responses that lack partitions whose read is pending | Yes, from disk: 10% of the responses on a fast network, most with one partition of four. Kafka had none |
+| The read-ahead starts too late, at the middle of a window | Wrong. [Starting it at once](../experiments/early-read-ahead/README.md) left 11 to 12% |
+| The windows are too short | Yes. The number of partial responses did not grow with the rate, which pointed to certain ranges of the log |
+
+A segment with references is mostly 61-byte entries, so the scanner read only a small part of the file for a window of 1 MiB. Where the batches
+had been copied into the segment instead, that part held one or two of them, and the scheduler still charged 1 MiB. The scanner now reads on, four times
+as much each time, until the window is half full. Three clusters each ran these four in turn three times, for 20 s beside live load:
+
+| Version | Partial responses | Mean MiB/s |
+|---|---|---|
+| Before | 709 of 12,264 | 16.0 |
+| Full windows (chosen) | 0 of 11,596 | 15.7 |
+| The same with the earlier read-ahead | 0 of 11,178 | 15.1 |
+| Kafka | 0 of 9,777 | 13.2 |
+
+**The defect is gone, but the rate did not measurably change.** It cost about 4% of a response's bytes, and one version on one cluster moved between 6 and
+22 MiB/s within minutes. Runs of 10 GiB had 30.4, 15.2 and 19.0 MiB/s before, 29.5, 19.1 and 18.5 after, and 24.8, 12.8 and 19.5 on Kafka; the later
+version also has the cold-read pacer. One run of the old version missed the p99 goal, with 30.7 against 20.0 ms.
+Sixteen alternations of one second each, without live load, put the old version 7 to 15% above Kafka and the new one
+6 to 15%. So the original gap was probably the network's variation between runs.
+
+## Earlier figures
+
+These came from other machines, with 3 cores per load machine instead of 4, so the change is not that of the code alone.
+
+| Case, at 300,000 messages/s | Then: p99 / healthy p99 | At aafe4d5 |
+|---|---|---|
+| Replay of 200 GB | 367 / 175, at 2,262 MiB/s, paced only by the disk | 153 / 97, at 1,624 MiB/s |
+| Led by one throttled disk; by three | 252 / 128; 221 / 207 | 127 / 88; 141 / 93 |
+| Led by one failed disk; by three | 2,179 / 186; 252 / 145 | 140 / 113; 173 / 113 |
+
+The windows with 2,179 ms began 10 s after throttled ones, and [such a double fault](fault-latency.md#leadership-moves-on-a-slow-network) reproduces seconds.
+With 50 s between faults in a replica set, no record of a led partition took over 582 ms in a fault. The logs show exactly the 20 throttled disks as degraded and
+the 20 failed ones as failed. The outliers of the error run, 0.7 to 1.4 s, came 11 to 24 s after a restart, around the return of
+leadership. The likely cause is that the new leader's JVM was still compiling. The throttled run, which has no restarts, stayed below 0.5 s.
+
+The first fleet also carried 1.5 M messages/s for 60 s with a broker killed after 20 s (p99 909 ms), and 1 M with three groups (705 ms). On the second, the
+bare relay had a p99 of 7.6 s at 1.5 M, against 0.8 s on the first. At 1.4 M with a broker down, the hypervisor withheld 0.65 cores from two brokers and every shard
+fell behind; at 1.8 M no broker lost more than 0.46, and five shards kept up. The slowest machine of the minute sets the highest rate.
+
 ## Mistakes in the method
 
 - With `retention.ms=20000` and later 60000, producers that fell further behind than that wrote records that had already
@@ -63,6 +112,12 @@ waiting for a core about 40% of the time. The relay has neither a disk nor a req
   busiest partition is limited to 80 KB per round trip, which 6 brokers showed as a backlog at 25,000 messages/s each.
 - One run throttled brokers that were four apart in the ring 12 s after each other. The earlier one was still degraded and outside
   the ISRs that they share, so those partitions needed the throttled disk, and p99 was 4.8 s. That is a double fault.
+- A 200 GB replay at 300,000 messages/s for 190 s, on 10396a0, ended with `UNAVAILABLE`: 15 brokers' directories became full during the load and refused appends. The
+  machines report a volume of 252 GB with 24 GB free, and the reserve for copying large batches follows the volume's size, so only about 16 GB were usable.
+  The published run lasts 90 s.
+- In Kafka's first replay, 4 of 30 shards failed while writing the backlog, because batches of the busiest partition expired after 120 s. The other 26 had a
+  median p99 of 1,070 ms before and 1,880 ms in the replay, and none had finished after 170 s. The repetition raised `delivery.timeout.ms` and `max.block.ms`.
+- One run was discarded because 15 brokers had found their port still held by a killed Kafka process. Check the broker count before creating topics.
 
 ## A log start that went back
 
