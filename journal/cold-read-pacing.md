@@ -45,8 +45,15 @@ The age of the oldest unsynced append covers the disk well below the 30 ms of `I
 The limit is a function of the delay, not an integrating controller, which would sink to its minimum on any machine whose delay is always
 above the target. A fixed minimum would keep a follower behind for ever. The first minimum was two thirds of the shard's append rate, and a
 review showed that three lagging groups, or one with a single replica, need more. It now counts each waiting reader's own log.
- The pacer starts each replay at
+The pacer starts each replay at
 32 MB/s per shard, and so replaces the slow start of `IoScheduler`. The cost is replay speed on a broker at its peak load.
+
+## What the alternating runs showed
+
+The single runs above promised more than three alternating runs delivered. On all 32 CPUs, three consumers that share one replay gave a p99 of 27 to 47 ms with
+pacing and 36 to 40 ms without, at half the speed. On a second machine, one consumer gave 48 to 55 ms against 21 to 111. So the pacer narrows the worst case
+but does not improve a typical one. It stays because tail latency ranks above replay speed, and because it gains where the brokers' cores are the limit: the three kcat
+processes, which each read everything, gave a p99 of 26 ms over the run with the first pacer, against 54 with the fixed limits above, and catch-up gains too.
 
 ## Catch-up
 
