@@ -48,3 +48,9 @@ A single member alone on those cores takes 1.9 to 2.1 s, mostly class loading, s
 ## What remains
 
 With one peer down and an old disk, an entry that was committed but reached no broker is lost. No rule can prevent that and still survive a restart with one peer down for good.
+
+## An empty term file
+
+An election while the disk is full can leave Ratis's term file empty. That counted as corruption, so two of three controllers moved
+complete logs aside and the quorum stayed down. Such a member has lost only its term and vote, which the gate already bounds for an
+old disk. It now keeps its log. In one run with three full disks, two term files were empty and the quorum returned with the free space.

@@ -12,7 +12,7 @@ bin/runflat bench run --rate 40000 --duration 3600s --warm-up 30s --random-fault
 
 A restart hides a leak, so one run had only those faults, which keep every process alive. Two more had all kinds.
 
-## Results
+## First series, before commit 1cfec3f
 
 | Run | Acknowledged | Result |
 |---|---|---|
@@ -38,7 +38,7 @@ The run that passed, as the highest value of any node in each 10 minutes:
 - The bulk run filled the machine's disk with the saved copies of `old-disk`. Brokers refused writes for seconds at a time and
   recovered through retention; no send failed.
 
-## Faults found
+### Faults found
 
 **A healthy disk stayed degraded for 81 s.** It had stalled repeatedly, and each relapse doubled the healthy period, up to 160 s.
 Meanwhile its partitions had two copies. The first guess was the catch-up's share of the event loop, but counters showed about 50 MB/s
@@ -46,4 +46,67 @@ per shard in the first seconds of a catch-up that soon finished. The period now 
 
 **The churn raced with automatic topic creation.** Its own producer recreated the topic with one partition, and a send to another
 partition timed out. The generator now adds the missing partitions. Three one-minute runs had 24 such creations and no failed send.
-The hour with restarts was not repeated.
+
+## Second series
+
+The nodes also ran with `-XX:NativeMemoryTracking=summary`, whose category *Other* is the off-heap memory below. A class histogram
+every five minutes gave the live heap. It forces a full collection, and the machine's cores were saturated, so these runs do not
+measure latency. Keyed runs had 40,000 messages/s and bulk runs 50,000.
+
+| Commit | Workload, seed | Minutes | Restarts | Acknowledged | Recreations | Result |
+|---|---|---|---|---|---|---|
+| ce2962d | Keyed, 11 | 60 | 163 | 144,902,996 | 3,549 | Passed |
+| c0b37fc | Keyed, 12 | 60 | 0 | 144,902,996 | 3,236 | No violation, but **off-heap memory leaked** |
+| 911c9b1 | Bulk, 13 | 60 | 163 | 181,128,748 | 3,318 | No violation, but one broker process reached 1,799 MiB off-heap |
+| 6824530 | Keyed, 14 | 12 | 26 | | | Interrupted without a verdict, to test newer code |
+| 888baa5 | Keyed, 12 | 34 | 0 | 82,502,996 | 1,839 | Passed |
+| 888baa5 | Bulk, 13 | 9 | 0 | 28,128,748 | 499 | Passed, with at most 1,328 MiB off-heap |
+| 2ad6d1b | Keyed, 14 | 35 | 76 | 84,902,996 | 1,901 | Passed |
+
+No send failed. The only client errors were retriable failures of offset commits, 176 to 270 in an hour. In all these runs, `old-disk`
+deleted its copy after restoring it, and the machine's disk did not fill. The highest value of any node in each 10 minutes:
+
+| Run | Minutes | 0 | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|---|---|
+| c0b37fc | Broker live heap, MiB | 34 | 34 | 34 | 34 | 34 | 35 |
+| | Broker off-heap, MiB | 1,146 | 1,287 | 1,329 | 1,385 | 1,422 | 1,445 |
+| | Broker open files | 114 | 110 | 109 | 107 | 109 | 109 |
+| | Broker disk, MiB | 3,724 | 3,452 | 3,479 | 3,621 | 3,654 | 3,246 |
+| | Controller live heap, MiB | 19 | 22 | 22 | 22 | 26 | 24 |
+| 888baa5, keyed | Broker off-heap, MiB | 1,211 | 1,202 | 1,206 | 1,254 | | |
+| | Broker anonymous memory, MiB | 1,758 | 1,794 | 1,901 | 1,933 | | |
+| 2ad6d1b | Broker off-heap, MiB | 1,343 | 1,335 | 1,322 | 1,360 | | |
+| | Broker open files | 114 | 107 | 107 | 107 | | |
+| | Broker disk, MiB | 4,033 | 4,590 | 4,128 | 4,854 | | |
+
+Anonymous memory was still rising when the keyed run of 888baa5 ended. It was then about 90 MiB above the committed heap plus the
+off-heap memory, so the likely cause is heap pages that are used for the first time. No longer run has confirmed that.
+
+### The off-heap leak
+
+The first guess was fragmentation of Netty's pool. Heap dumps accounted for every byte of that pool, which stayed near 1,150 MiB.
+Beside it, however, two brokers had over 54,000 native allocations of 4 KiB after an hour, about 210 MiB, and the third had 7,000.
+
+`LocalFileSystem` probed each direct open by reading into an empty heap buffer. For that, JDK 25's `getTemporaryAlignedDirectBuffer`
+takes a buffer from the thread's cache and, if it is not aligned, drops it without freeing it. A plain loop of 100,000 opens did not leak,
+presumably because an aligned buffer ends the leak until it is replaced. With a buffered read of 8 MiB before each of 64 opens, memory
+grew by 504 MiB, and by 9 MiB with a direct buffer. The probe now uses one, and no broker has since had more than 402 allocations.
+
+Native memory tracking shifts addresses, so the rate without it may have been lower. The 1,799 MiB of the bulk run was probably this
+leak, but its allocations were not counted.
+
+### The controller's heap
+
+Three clusters with the default heap of a 512 MiB machine, 128 MiB, ran admin requests for 15 minutes on commit ce2962d. Each node had
+a class histogram about every 17 s.
+
+| Requests | Count | Log segments | Live heap after the first segment, MiB | Most cached entries |
+|---|---|---|---|---|
+| Recreate eight topics | 96,449 | 15 | 20 to 29 | About 14,000 |
+| Create and delete topics with new names | 96,479 | 15 | 20 to 29 | About 13,000 |
+| Change a topic setting | 123,096 | 3 | 18 to 38 | About 40,000 |
+
+The heap starts at 12 MiB and falls whenever a segment is purged. Ratis keeps every entry of the open 4 MiB segment, at about 550 bytes
+each for small entries, and the previous segment until the next snapshot. `MetadataFeed` keeps 10,000 entries. Small entries are thus
+the worst case, and nothing was changed. The earlier 70 MiB was measured after young collections, so it included promoted garbage.
+The sampled broker's live heap stayed at 12 MiB, and its disk use stopped at 944 MiB once the WAL was recycled.
