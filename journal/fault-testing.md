@@ -124,3 +124,85 @@ and not those behind a batch that another broker had refused or lost. Now every 
 
 The long run was not repeated after this fix. A run of 110 s with process and disk faults passed, which is too short to confirm it.
 No pass lost a range on all replicas, so none exercised placeholders.
+
+## Second independent check
+
+Another model that wrote none of the product repeated the check with the scripts in [tools/fault-run](../tools/fault-run/README.md).
+It used three controllers with 1 core, four brokers with 2 cores, and two client machines. **The last pass failed two checks**; see
+[its failures](#failures-of-pass-4). No pass lost or reordered an acknowledged record.
+
+| | Pass 1 | Pass 2 | Pass 3 | Pass 4 |
+|---|---|---|---|---|
+| Commit; seed | `ce2962d`; 1 | `6eb1391`; 2 | `911c9b1`; 2 | `a731458`; 3 |
+| Minutes with faults | 30.5 | 9.5 | 14 | 30.5 |
+| Process and disk faults | 178 | 58 | 86 | 181 |
+| Of those, kills of all brokers | 39 | 13 | 18 | 40 |
+| Wipes and old copies of brokers; of controllers | 4 and 3; 4 and 3 | 2 and 1; 1 and 1 | 2 and 2; 2 and 1 | 4 and 4; 4 and 3 |
+| Partitions | 16 | 5 | 6 | 16 |
+| Power losses of all nodes; of several; of one | 8; 3; 4 | 4; 0; 0 | 5; 1; 0 | 8; 4; 2 |
+| Java histories passed; runs that did not start | 38; 3 | 15; 0 | 20; 0 | 34; 2 |
+| Records acknowledged to Java | 8,523,143 | 3,180,006 | 4,432,500 | 8,866,108 |
+| Records acknowledged to librdkafka | 2,049,087 | 782,366 | 1,338,749 | 2,840,382 |
+| Result | 11 producers hung | 2 producers hung | Passed | 28 duplicates after timeouts; 2 groups did not form |
+
+In pass 1, the Java generators were restarted after a minute because of a wrong option, and three runs did not start because
+`--topic` disables the retry of a topic creation. Two starts of pass 4 were stopped to include a later fix: `6824530` after 7 minutes
+and `888baa5` after 3. Their tail reads had no duplicate or reordering, and they had no final check.
+
+### Sensitivity
+
+The checker found a duplicate, a loss and a reordering that were planted in a real history of 695,207 records.
+
+As a control, `3a73bd9`, which had stored duplicates, ran under process and disk faults. In 6.5 minutes on a fast network it showed
+nothing. With 10 to 30 ms of delay and 2% loss at the client, librdkafka logged a sequence error and an epoch bump twice in 8 minutes,
+but stored no duplicate. So passes 2 to 4 keep that delay, add producers with 3-record batches and a backoff of 2 to 5 ms, and count
+any epoch bump as a violation.
+
+### Defects found and fixed
+
+**An empty broker list stopped librdkafka for good.** After a restart of all brokers, one could answer Metadata while every broker
+was still fenced. librdkafka then discards all brokers, the bootstrap list included. In pass 2, a raw Metadata client captured 8
+empty lists, and both producers hung within 60 ms of one. `10396a0` lists the registered brokers when none is live. Passes 3 and 4 saw no empty list.
+
+**A term change on a full disk made a controller discard its log.** Ratis renamed an empty temporary file over the term file, and
+recovery took that for corruption. No client noticed; it was in a controller's log of pass 3. With three full controllers and a
+paused leader, two discarded their logs and the quorum did not return. A first attempt to reproduce it failed, because the rename
+frees a block; another writer must take it. `2ad6d1b` keeps the log. Pass 4 had four such elections, met an empty term file five
+times, and discarded no log.
+
+### Verdicts of pass 4
+
+| Promise | Result |
+|---|---|
+| P1, P6 | Held: every acknowledged record is in the final log, at its acknowledged offset. librdkafka reported 62 without an offset |
+| P2 | Held: no gap, rewind, vanished or corrupt record for any reader |
+| P3 | Held for Java, and for every librdkafka producer without a delivery timeout: at least 518 sequence gaps and no sequence error. **Failed for one producer** |
+| P4 | At least 11,577 proposals with a stale epoch and 188 for deleted topics were refused. Clients cannot observe it |
+| P5 | Held: only retriable errors and no reordering. Of 180,060 sends made while two replicas could not write, none was acknowledged in that time |
+| Committed offsets | Held in 99,140 fetched offsets and 3,216 resumptions. Three values came from an earlier commit that had failed or timed out, which is allowed |
+| Recreated topics | 2,524 generations served no old record |
+| Deleted records stay deleted | Held in 810 deletions and 1,520 queries |
+| Corruption is never served | Held: at least 33 ranges were repaired and none was lost |
+| Empty, old and full disks need no operator | Held: the cluster ended healthy, and processes exited only on injected I/O errors |
+| Clients progress within 120 s | **Failed for two new Java groups** |
+
+### Failures of pass 4
+
+**28 records were stored twice, and 2,011 sends timed out,** all of one librdkafka producer. With 3 records per batch on the lossy
+link, it drained its busiest partition more slowly than the outages filled it. Its delay rose from about 60 s in minute 14 to the
+delivery timeout of 300 s in minute 29. A producer with the default batch size and a higher rate on that partition stayed within 38 s. The
+client's log attributes all 257 epoch bumps to timed-out messages, and has no sequence error. This is the
+[documented condition](../docs/guarantees.md#conditions), but a backlog reached it although no single outage came near the timeout.
+The workload was not changed, and the pass was not repeated.
+
+**Two new groups had no assignment after 120 s.** One had joined within a second of a power loss. In a separate test, 217 new Java
+consumers started while all brokers lost power, and 5 were still unassigned 55 s later. None of the five saw a disconnect, and the
+one whose log was read was waiting for its JoinGroup response. A power loss resets no connection, and the client's timeout for that request follows
+`max.poll.interval.ms` (300 s). Recovery after that timeout was not observed. The other group joined just before all brokers were killed,
+11 s before a power loss; the same cause is possible but not shown.
+
+### Not covered
+
+- Stalls and I/O errors were injected in the process. Power loss tore no 4 KiB block and kept direct writes.
+- WAL and checkpoint corruption, ranges lost on every replica, reassignment, forced elections, retention and clock jumps.
+- TLS, several data directories, other clients, and rates above about 10,000 messages/s.
