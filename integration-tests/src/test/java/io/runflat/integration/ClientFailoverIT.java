@@ -28,7 +28,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,7 +184,7 @@ class ClientFailoverIT {
                     .lines()
                     .toList();
 
-            List<ConsumerRecord<String, String>> log = readLog(endOffsets);
+            List<ConsumerRecord<String, String>> log = clients.readTopic(topic);
             assertThat(log.stream()
                             .map(record -> record.key() + " " + record.value())
                             .sorted())
@@ -232,21 +231,6 @@ class ClientFailoverIT {
                         .allMatch(partition -> committed.get(partition) != null
                                 && committed.get(partition).offset() >= offsets.get(partition) + furtherRecordCount);
             });
-        }
-
-        private List<ConsumerRecord<String, String>> readLog(Map<TopicPartition, Long> endOffsets) {
-            long recordCount =
-                    endOffsets.values().stream().mapToLong(Long::longValue).sum();
-            List<ConsumerRecord<String, String>> records = new ArrayList<>();
-            try (KafkaConsumer<String, String> reader = clients.createConsumerWithoutGroup()) {
-                reader.assign(partitions);
-                reader.seekToBeginning(partitions);
-                Waits.waitUntil(JavaClients.TIMEOUT, () -> {
-                    reader.poll(Duration.ofMillis(100)).forEach(records::add);
-                    return records.size() >= recordCount;
-                });
-            }
-            return records;
         }
 
         private void writeInput() {

@@ -80,7 +80,8 @@ public final class MetadataApis implements ApiFamily {
         MetadataResponseData response =
                 new MetadataResponseData().setClusterId(config.clusterId()).setControllerId(selectController(brokers));
         // After an empty list, librdkafka discards all brokers, the bootstrap servers included, and never reconnects.
-        for (BrokerAddress broker : brokers.isEmpty() ? listRegisteredBrokers(image, context) : brokers) {
+        for (BrokerAddress broker :
+                brokers.isEmpty() ? BrokerAddress.listRegisteredBrokers(image, context.getListenerName()) : brokers) {
             response.brokers()
                     .add(new MetadataResponseData.MetadataResponseBroker()
                             .setNodeId(broker.id())
@@ -119,13 +120,6 @@ public final class MetadataApis implements ApiFamily {
             response.setClusterAuthorizedOperations(context.getPermissions().getClusterOperations());
         }
         return response;
-    }
-
-    private static List<BrokerAddress> listRegisteredBrokers(ClusterImage image, RequestContext context) {
-        return image.brokers().values().stream()
-                .map(broker -> BrokerAddress.findAddress(broker, context.getListenerName()))
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     private MetadataResponseTopic describeMissingTopic(

@@ -5,6 +5,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A broker as the clients of one listener reach it. */
@@ -17,8 +18,16 @@ public record BrokerAddress(
     }
 
     public static List<BrokerAddress> listLiveBrokers(ClusterImage image, String listenerName) {
-        return image.brokers().keySet().stream()
-                .map(brokerId -> findLiveBroker(image, brokerId, listenerName))
+        return listAddresses(image.brokers().values().stream().filter(broker -> !broker.fenced()), listenerName);
+    }
+
+    /** Includes fenced brokers. */
+    public static List<BrokerAddress> listRegisteredBrokers(ClusterImage image, String listenerName) {
+        return listAddresses(image.brokers().values().stream(), listenerName);
+    }
+
+    private static List<BrokerAddress> listAddresses(Stream<BrokerInfo> brokers, String listenerName) {
+        return brokers.map(broker -> findAddress(broker, listenerName))
                 .filter(Objects::nonNull)
                 .toList();
     }
