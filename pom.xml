@@ -22,13 +22,16 @@
     <module>testkit</module>
     <module>storage</module>
     <module>metadata</module>
+    <module>controller-client</module>
     <module>controller</module>
     <module>replication</module>
     <module>groups</module>
     <module>kafka</module>
     <module>server</module>
-    <module>bench</module>
+    <module>local-cluster</module>
+    <module>workload</module>
     <module>cli</module>
+    <module>bench</module>
     <module>simulator</module>
     <module>integration-tests</module>
   </modules>
@@ -72,6 +75,11 @@
       </dependency>
       <dependency>
         <groupId>io.runflat</groupId>
+        <artifactId>runflat-controller-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.runflat</groupId>
         <artifactId>runflat-controller</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -93,6 +101,16 @@
       <dependency>
         <groupId>io.runflat</groupId>
         <artifactId>runflat-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.runflat</groupId>
+        <artifactId>runflat-local-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.runflat</groupId>
+        <artifactId>runflat-workload</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.runflat</groupId>
-      <artifactId>runflat-bench</artifactId>
+      <artifactId>runflat-workload</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -82,7 +82,7 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
-          <!-- bin/runflat takes this jar's modification time as the time of the build. -->
+          <!-- The manifest lists the dependencies, which can change while the classes do not. -->
           <forceCreation>true</forceCreation>
           <archive>
             <manifest>

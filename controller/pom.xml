@@ -15,15 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.runflat</groupId>
-      <artifactId>runflat-metadata</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.runflat</groupId>
-      <artifactId>runflat-storage</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.runflat</groupId>
-      <artifactId>runflat-transport</artifactId>
+      <artifactId>runflat-controller-client</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.runflat</groupId>
-      <artifactId>runflat-cli</artifactId>
+      <artifactId>runflat-bench</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.runflat</groupId>
-      <artifactId>runflat-controller</artifactId>
+      <artifactId>runflat-controller-client</artifactId>
     </dependency>
     <dependency>
       <groupId>org.agrona</groupId>

@@ -18,6 +18,10 @@
       <artifactId>runflat-kafka</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.runflat</groupId>
+      <artifactId>runflat-controller</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>

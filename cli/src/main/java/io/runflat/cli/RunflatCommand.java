@@ -1,13 +1,9 @@
 package io.runflat.cli;
 
-import io.runflat.bench.command.BenchCommand;
-import io.runflat.bench.command.DemoCommand;
-import io.runflat.cli.benchmark.ControllerBenchCommand;
 import io.runflat.cli.operator.BrokerCommand;
 import io.runflat.cli.operator.ClusterCommand;
 import io.runflat.cli.operator.LogCommand;
 import io.runflat.cli.operator.PartitionCommand;
-import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -26,17 +22,22 @@ import picocli.CommandLine.Command;
             BrokerCommand.class,
             PartitionCommand.class,
             LogCommand.class,
-            BenchCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class RunflatCommand {
     private RunflatCommand() {}
 
     public static void main(String[] arguments) {
+        runAndExit(arguments);
+    }
+
+    /** @param additionalCommands the classes of subcommands from outside the production archive */
+    public static void runAndExit(String[] arguments, Class<?>... additionalCommands) {
         Logging.configureForTool();
         CommandLine commandLine = new CommandLine(new RunflatCommand());
-        // This benchmark speaks the internal protocol, which the bench module does not know.
-        Objects.requireNonNull(commandLine.getSubcommands().get("bench")).addSubcommand(new ControllerBenchCommand());
+        for (Class<?> command : additionalCommands) {
+            commandLine.addSubcommand(command);
+        }
         System.exit(commandLine.setExpandAtFiles(false).execute(arguments));
     }
 }

@@ -3,9 +3,9 @@ package io.runflat.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;

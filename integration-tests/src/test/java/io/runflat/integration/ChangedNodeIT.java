@@ -2,9 +2,9 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

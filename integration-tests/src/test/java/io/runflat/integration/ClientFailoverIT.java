@@ -3,11 +3,11 @@ package io.runflat.integration;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.Tasks;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
 import io.runflat.bench.operations.ExternalClient;
+import io.runflat.local.Tasks;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,9 +2,9 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

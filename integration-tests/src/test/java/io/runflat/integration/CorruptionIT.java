@@ -3,8 +3,8 @@ package io.runflat.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;

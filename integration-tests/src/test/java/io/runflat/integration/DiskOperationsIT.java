@@ -4,10 +4,10 @@ import static io.runflat.integration.OperatorCommands.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

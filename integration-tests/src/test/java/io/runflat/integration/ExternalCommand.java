@@ -2,8 +2,8 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.RunflatLauncher;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.RunflatLauncher;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package io.runflat.integration;
 import static io.runflat.integration.HostileRequests.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.Waits;
+import io.runflat.local.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import io.runflat.bench.Tasks;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.ClusterLayout;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.Tasks;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterLayout;
+import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.cluster.LocalCluster;
 import io.runflat.bench.fault.Scenario;
-import io.runflat.bench.load.ClientOptions;
-import io.runflat.bench.load.HistoryVerifier;
-import io.runflat.bench.report.RunReport;
-import io.runflat.bench.report.Verdict;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.workload.load.ClientOptions;
+import io.runflat.workload.load.HistoryVerifier;
+import io.runflat.workload.report.RunReport;
+import io.runflat.workload.report.Verdict;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

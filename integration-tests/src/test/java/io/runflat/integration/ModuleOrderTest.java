@@ -23,6 +23,8 @@ class ModuleOrderTest {
             "transport",
             "common");
 
+    private static final List<String> TOOL_MODULES = List.of("bench", "workload", "local");
+
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.runflat");
@@ -45,11 +47,16 @@ class ModuleOrderTest {
         slices().matching("io.runflat.(**)").should().beFreeOfCycles().check(PRODUCT);
     }
 
+    /** The exceptions are the entry point and the benchmark that speaks the controller's protocol. */
     @Test
-    void benchReachesTheProductOnlyAsAClient() {
+    void toolsReachTheProductOnlyAsAClient() {
         noClasses()
                 .that()
-                .resideInAPackage("io.runflat.bench..")
+                .resideInAnyPackage(toPackages(TOOL_MODULES))
+                .and()
+                .resideOutsideOfPackage("io.runflat.bench.controller")
+                .and()
+                .doNotHaveSimpleName("BenchCommand")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(toPackages(MODULES))
@@ -57,10 +64,25 @@ class ModuleOrderTest {
     }
 
     @Test
-    void onlyKafkaAndBenchUseKafkaTypes() {
+    void nodesAndOperatorCommandsUseNoLoadGenerator() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages("io.runflat.kafka..", "io.runflat.bench..")
+                .resideInAnyPackage(toPackages(MODULES))
+                .and()
+                .haveNameNotMatching("io.runflat.cli.DemoCommand.*")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.runflat.bench..", "io.runflat.workload..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyKafkaAndToolsUseKafkaTypes() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(toPackages(TOOL_MODULES))
+                .and()
+                .resideOutsideOfPackage("io.runflat.kafka..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.kafka..")

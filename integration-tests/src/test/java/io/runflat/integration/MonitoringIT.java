@@ -2,11 +2,11 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.ClusterLayout;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.RunflatLauncher;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterLayout;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.RunflatLauncher;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -2,10 +2,10 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,6 @@
 package io.runflat.integration;
 
-import io.runflat.bench.cluster.Node;
+import io.runflat.local.cluster.Node;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.runflat.bench.SystemCommands;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
 import io.runflat.bench.operations.ExternalClient;
+import io.runflat.local.SystemCommands;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

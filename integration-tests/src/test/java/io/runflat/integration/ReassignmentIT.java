@@ -3,9 +3,9 @@ package io.runflat.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

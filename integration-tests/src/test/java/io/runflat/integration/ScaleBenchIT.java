@@ -2,7 +2,7 @@ package io.runflat.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.runflat.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.Node;
 import io.runflat.common.Endpoint;
 import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

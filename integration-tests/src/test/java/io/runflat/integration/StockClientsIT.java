@@ -4,9 +4,9 @@ import static io.runflat.integration.ExternalCommand.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
 import io.runflat.bench.operations.ExternalClient;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

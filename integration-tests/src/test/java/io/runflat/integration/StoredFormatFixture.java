@@ -1,9 +1,9 @@
 package io.runflat.integration;
 
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -13,7 +13,7 @@ import static io.runflat.integration.StoredFormatFixture.SMALL_VALUES;
 import static io.runflat.integration.StoredFormatFixture.USER_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,8 @@
 package io.runflat.bench.command;
 
+import io.runflat.bench.controller.ControllerBenchCommand;
+import io.runflat.cli.RunflatCommand;
+import io.runflat.local.HelpOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -14,9 +17,15 @@ import picocli.CommandLine.Mixin;
             MergeCommand.class,
             CompareCommand.class,
             OperationsCommand.class,
-            ConnectionsCommand.class
+            ConnectionsCommand.class,
+            ControllerBenchCommand.class
         })
 public final class BenchCommand {
     @Mixin
     HelpOption help;
+
+    /** The entry point that {@code bin/runflat} starts where the benchmark tools are installed. */
+    public static void main(String[] arguments) {
+        RunflatCommand.runAndExit(arguments, BenchCommand.class);
+    }
 }

@@ -1,11 +1,13 @@
 package io.runflat.bench.command;
 
-import io.runflat.bench.cluster.NodeLauncher;
 import io.runflat.bench.compare.Comparison;
 import io.runflat.bench.compare.ScenarioPreset;
 import io.runflat.bench.fault.Scenario;
-import io.runflat.bench.report.ReportPrinter;
 import io.runflat.bench.rig.RigOptions;
+import io.runflat.local.ConsoleCommand;
+import io.runflat.local.cluster.NodeLauncher;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.Verdict;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,7 +59,7 @@ final class CompareCommand extends ConsoleCommand {
     List<String> scenarioArguments = new ArrayList<>();
 
     @Override
-    int runCommand(PrintWriter out) {
+    protected int runCommand(PrintWriter out) {
         compared.validateOptions();
         SequencedMap<String, Scenario> cases = buildCases();
         rig.enableIsolation();
@@ -69,7 +71,7 @@ final class CompareCommand extends ConsoleCommand {
         // Default Kafka does not sync, so its losses are a result of the comparison and not a failure of the command.
         if (systems.keySet().stream()
                 .anyMatch(name -> !name.equals(ComparisonOptions.KAFKA) && comparison.hasViolations(name))) {
-            return VIOLATION_EXIT_CODE;
+            return Verdict.VIOLATION_EXIT_CODE;
         }
         return comparison.hasIncompleteRuns() ? ExitCode.SOFTWARE : ExitCode.OK;
     }

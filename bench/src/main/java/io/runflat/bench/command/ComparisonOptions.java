@@ -1,10 +1,10 @@
 package io.runflat.bench.command;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.Units;
-import io.runflat.bench.cluster.NodeLauncher;
-import io.runflat.bench.cluster.RunflatLauncher;
 import io.runflat.bench.compare.KafkaLauncher;
+import io.runflat.local.CommandException;
+import io.runflat.local.Units;
+import io.runflat.local.cluster.NodeLauncher;
+import io.runflat.local.cluster.RunflatLauncher;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +49,7 @@ final class ComparisonOptions {
     void validateOptions() {
         Units.checkRange("--repeats", repetitionCount, 1, 1000);
         if (baselineLauncher.isPresent() != systemNames.contains("baseline")) {
-            throw new BenchException("--baseline-launcher and the name 'baseline' in --systems need each other");
+            throw new CommandException("--baseline-launcher and the name 'baseline' in --systems need each other");
         }
     }
 
@@ -64,7 +64,8 @@ final class ComparisonOptions {
             case "runflat" -> RunflatLauncher.findLauncher();
             case "baseline" -> new RunflatLauncher(baselineLauncher.orElseThrow());
             case KAFKA -> new KafkaLauncher(cacheDirectory, brokerMemoryBytes, kafkaProperties);
-            default -> throw new BenchException("Unknown system '" + system + "'; expected runflat, kafka or baseline");
+            default ->
+                throw new CommandException("Unknown system '" + system + "'; expected runflat, kafka or baseline");
         };
     }
 }

@@ -3,6 +3,8 @@ package io.runflat.bench.command;
 import io.runflat.bench.connections.ConnectionOptions;
 import io.runflat.bench.connections.ConnectionRun;
 import io.runflat.bench.connections.ViolationException;
+import io.runflat.local.ConsoleCommand;
+import io.runflat.workload.report.Verdict;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -18,13 +20,13 @@ final class ConnectionsCommand extends ConsoleCommand {
     ConnectionOptions options = new ConnectionOptions();
 
     @Override
-    int runCommand(PrintWriter out) {
+    protected int runCommand(PrintWriter out) {
         try {
             new ConnectionRun(options, out).runPhases();
             return ExitCode.OK;
         } catch (ViolationException e) {
             out.println("Violation: " + e.getMessage());
-            return VIOLATION_EXIT_CODE;
+            return Verdict.VIOLATION_EXIT_CODE;
         }
     }
 }

@@ -1,8 +1,9 @@
 package io.runflat.bench.command;
 
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.report.ReportPrinter;
-import io.runflat.bench.report.RunReport;
+import io.runflat.local.ConsoleCommand;
+import io.runflat.local.LocalFiles;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.RunReport;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,12 +21,12 @@ final class MergeCommand extends ConsoleCommand {
     Optional<Path> jsonFile = Optional.empty();
 
     @Override
-    int runCommand(PrintWriter out) {
+    protected int runCommand(PrintWriter out) {
         jsonFile.ifPresent(file -> LocalFiles.checkIsWritable("--json", file));
         RunReport merged = RunReport.mergeShards(
                 reportFiles.stream().map(RunReport::readReport).toList());
         new ReportPrinter(out).printReport(merged);
         jsonFile.ifPresent(merged::writeReport);
-        return getExitCode(merged.verdict());
+        return merged.verdict().getExitCode();
     }
 }

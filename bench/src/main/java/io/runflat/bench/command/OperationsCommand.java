@@ -2,7 +2,8 @@ package io.runflat.bench.command;
 
 import io.runflat.bench.operations.OperationComparison;
 import io.runflat.bench.operations.OperationOptions;
-import io.runflat.bench.report.ReportPrinter;
+import io.runflat.local.ConsoleCommand;
+import io.runflat.workload.report.ReportPrinter;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -22,7 +23,7 @@ final class OperationsCommand extends ConsoleCommand {
     ComparisonOptions compared = new ComparisonOptions();
 
     @Override
-    int runCommand(PrintWriter out) {
+    protected int runCommand(PrintWriter out) {
         compared.validateOptions();
         OperationComparison comparison = new OperationComparison(options, new ReportPrinter(out));
         comparison.compareSystems(

@@ -1,16 +1,17 @@
 package io.runflat.bench.command;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.cluster.RunflatLauncher;
 import io.runflat.bench.fault.FaultOptions;
 import io.runflat.bench.fault.Scenario;
-import io.runflat.bench.load.ClusterControl;
-import io.runflat.bench.load.LoadRun;
-import io.runflat.bench.report.ReportPrinter;
-import io.runflat.bench.report.RunReport;
 import io.runflat.bench.rig.Rig;
 import io.runflat.bench.rig.RigOptions;
+import io.runflat.local.CommandException;
+import io.runflat.local.ConsoleCommand;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.cluster.RunflatLauncher;
+import io.runflat.workload.load.ClusterControl;
+import io.runflat.workload.load.LoadRun;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.RunReport;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,14 +45,14 @@ final class RunCommand extends ConsoleCommand {
     RigOptions rig = new RigOptions();
 
     @Override
-    int runCommand(PrintWriter out) {
+    protected int runCommand(PrintWriter out) {
         jsonFile.ifPresent(file -> LocalFiles.checkIsWritable("--json", file));
         ReportPrinter printer = new ReportPrinter(out);
         RunReport report = bootstrapServers
                 .map(servers -> runOnRemoteCluster(servers, printer))
                 .orElseGet(() -> Rig.runScenario(rig, RunflatLauncher.findLauncher(), scenario, printer));
         jsonFile.ifPresent(report::writeReport);
-        return getExitCode(report.verdict());
+        return report.verdict().getExitCode();
     }
 
     private RunReport runOnRemoteCluster(String servers, ReportPrinter printer) {
@@ -59,7 +60,7 @@ final class RunCommand extends ConsoleCommand {
             for (OptionSpec option :
                     CommandSpec.forAnnotatedObject(localOptions).options()) {
                 if (spec.commandLine().getParseResult().hasMatchedOption(option.longestName())) {
-                    throw new BenchException(option.longestName() + " applies to a local cluster and excludes"
+                    throw new CommandException(option.longestName() + " applies to a local cluster and excludes"
                             + " --bootstrap-server. Describe faults that you apply yourself with --window");
                 }
             }

@@ -1,9 +1,10 @@
 package io.runflat.bench.command;
 
-import io.runflat.bench.load.ClientOptions;
-import io.runflat.bench.load.HistoryVerifier;
-import io.runflat.bench.report.ReportPrinter;
-import io.runflat.bench.report.Verdict;
+import io.runflat.local.ConsoleCommand;
+import io.runflat.workload.load.ClientOptions;
+import io.runflat.workload.load.HistoryVerifier;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.Verdict;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -28,9 +29,9 @@ final class VerifyCommand extends ConsoleCommand {
     ClientOptions clients = new ClientOptions();
 
     @Override
-    int runCommand(PrintWriter out) {
+    protected int runCommand(PrintWriter out) {
         Verdict verdict = HistoryVerifier.verifyHistoryFile(historyFile, bootstrapServers, clients);
         new ReportPrinter(out).printVerdict(verdict);
-        return getExitCode(verdict);
+        return verdict.getExitCode();
     }
 }

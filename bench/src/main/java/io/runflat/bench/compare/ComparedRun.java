@@ -1,7 +1,7 @@
 package io.runflat.bench.compare;
 
-import io.runflat.bench.report.Measurements;
-import io.runflat.bench.report.RunReport;
+import io.runflat.workload.report.Measurements;
+import io.runflat.workload.report.RunReport;
 import org.jspecify.annotations.Nullable;
 
 /**

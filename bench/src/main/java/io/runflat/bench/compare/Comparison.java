@@ -1,13 +1,13 @@
 package io.runflat.bench.compare;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.cluster.NodeLauncher;
 import io.runflat.bench.fault.Scenario;
-import io.runflat.bench.report.ReportPrinter;
-import io.runflat.bench.report.RunReport;
 import io.runflat.bench.rig.Rig;
 import io.runflat.bench.rig.RigOptions;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.cluster.NodeLauncher;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.RunReport;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -68,7 +68,7 @@ public final class Comparison {
             RunReport report = Rig.runScenario(rig, launcher, scenario, printer);
             report.writeReport(outputDirectory.resolve(runName + ".json"));
             return report;
-        } catch (BenchException e) {
+        } catch (CommandException e) {
             printer.printLine(runName + " did not complete: " + e.getMessage());
             return null;
         }

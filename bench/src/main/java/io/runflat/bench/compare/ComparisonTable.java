@@ -1,14 +1,14 @@
 package io.runflat.bench.compare;
 
-import static io.runflat.bench.Units.formatCount;
-import static io.runflat.bench.Units.formatMillis;
+import static io.runflat.local.Units.formatCount;
+import static io.runflat.local.Units.formatMillis;
 
-import io.runflat.bench.Units;
-import io.runflat.bench.latency.WindowEffects;
-import io.runflat.bench.report.Latency;
-import io.runflat.bench.report.Measurements;
-import io.runflat.bench.report.Measurements.WindowLatency;
-import io.runflat.bench.report.RunReport;
+import io.runflat.local.Units;
+import io.runflat.workload.latency.WindowEffects;
+import io.runflat.workload.report.Latency;
+import io.runflat.workload.report.Measurements;
+import io.runflat.workload.report.Measurements.WindowLatency;
+import io.runflat.workload.report.RunReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package io.runflat.bench.compare;
 
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.SystemCommands;
-import io.runflat.bench.Units;
-import io.runflat.bench.cluster.ClusterLayout;
-import io.runflat.bench.cluster.Node;
-import io.runflat.bench.cluster.NodeLauncher;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.SystemCommands;
+import io.runflat.local.Units;
+import io.runflat.local.cluster.ClusterLayout;
+import io.runflat.local.cluster.Node;
+import io.runflat.local.cluster.NodeLauncher;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.runflat.bench.compare;
 
-import io.runflat.bench.Units;
-import io.runflat.bench.report.Measurements;
-import io.runflat.bench.report.Measurements.Second;
+import io.runflat.local.Units;
+import io.runflat.workload.report.Measurements;
+import io.runflat.workload.report.Measurements.Second;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.runflat.bench.compare;
 
-import io.runflat.bench.BenchException;
+import io.runflat.local.CommandException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +64,7 @@ public enum ScenarioPreset {
                 .flatMap(ScenarioPreset::expandName)
                 .toList();
         if (presets.size() > 1 && presets.stream().anyMatch(preset -> preset.compareTo(REPLAY) >= 0)) {
-            throw new BenchException("A replay scenario needs a run of its own, but is part of '" + names + "'");
+            throw new CommandException("A replay scenario needs a run of its own, but is part of '" + names + "'");
         }
         return presets;
     }
@@ -95,7 +95,7 @@ public enum ScenarioPreset {
         return Stream.of(Arrays.stream(values())
                 .filter(preset -> preset.getName().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new BenchException("Unknown scenario '" + name + "'; expected " + SINGLE_FAULTS
+                .orElseThrow(() -> new CommandException("Unknown scenario '" + name + "'; expected " + SINGLE_FAULTS
                         + " or one of "
                         + Arrays.stream(values()).map(ScenarioPreset::getName).toList())));
     }

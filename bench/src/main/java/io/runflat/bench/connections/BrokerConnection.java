@@ -1,7 +1,7 @@
 package io.runflat.bench.connections;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.Waits;
+import io.runflat.local.CommandException;
+import io.runflat.local.Waits;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -55,7 +55,7 @@ final class BrokerConnection {
                 return response;
             } catch (IOException | RetriableException e) {
                 if (System.nanoTime() - deadlineNs >= 0) {
-                    throw new BenchException(request.apiKey() + " to " + address + " failed", e);
+                    throw new CommandException(request.apiKey() + " to " + address + " failed", e);
                 }
                 if (e instanceof IOException) {
                     closeSocket();

@@ -1,7 +1,7 @@
 package io.runflat.bench.connections;
 
-import io.runflat.bench.Units;
-import io.runflat.bench.Units.DurationConverter;
+import io.runflat.local.Units;
+import io.runflat.local.Units.DurationConverter;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

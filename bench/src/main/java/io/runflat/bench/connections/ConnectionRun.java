@@ -1,10 +1,10 @@
 package io.runflat.bench.connections;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.Tasks;
-import io.runflat.bench.Units;
-import io.runflat.bench.Waits;
-import io.runflat.bench.report.Latency;
+import io.runflat.local.CommandException;
+import io.runflat.local.Tasks;
+import io.runflat.local.Units;
+import io.runflat.local.Waits;
+import io.runflat.workload.report.Latency;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -79,7 +79,7 @@ public final class ConnectionRun {
         try {
             return Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, options.brokerAddress));
         } catch (KafkaException e) {
-            throw new BenchException("--bootstrap-server " + options.brokerAddress + " is invalid", e);
+            throw new CommandException("--bootstrap-server " + options.brokerAddress + " is invalid", e);
         }
     }
 
@@ -90,7 +90,7 @@ public final class ConnectionRun {
         Node leader = followers.stream()
                 .filter(node -> options.brokerAddress.equals(node.host() + ":" + node.port()))
                 .findFirst()
-                .orElseThrow(() -> new BenchException(
+                .orElseThrow(() -> new CommandException(
                         "--bootstrap-server " + options.brokerAddress + " must be one of " + followers));
         followers.remove(leader);
         Map<Integer, List<Integer>> assignments = new HashMap<>();

@@ -1,10 +1,10 @@
 package io.runflat.bench.fault;
 
-import io.runflat.bench.Tasks;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.latency.FaultWindow;
-import io.runflat.bench.load.ClusterControl.FaultContext;
+import io.runflat.local.Tasks;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.workload.latency.FaultWindow;
+import io.runflat.workload.load.ClusterControl.FaultContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

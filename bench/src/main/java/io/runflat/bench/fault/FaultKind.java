@@ -1,6 +1,6 @@
 package io.runflat.bench.fault;
 
-import io.runflat.bench.BenchException;
+import io.runflat.local.CommandException;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -40,7 +40,7 @@ public enum FaultKind {
         return Arrays.stream(values())
                 .filter(kind -> kind.getName().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new BenchException("Unknown fault '" + name + "'; expected one of "
+                .orElseThrow(() -> new CommandException("Unknown fault '" + name + "'; expected one of "
                         + Arrays.stream(values()).map(FaultKind::getName).toList()));
     }
 

@@ -1,6 +1,6 @@
 package io.runflat.bench.fault;
 
-import io.runflat.bench.load.TimeWindow;
+import io.runflat.workload.load.TimeWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.runflat.bench.fault;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -68,7 +68,7 @@ final class FileCorrupter {
         } catch (NoSuchFileException _) {
             // The node has deleted the file since the listing.
         } catch (IOException e) {
-            throw new BenchException("Cannot corrupt " + file, e);
+            throw new CommandException("Cannot corrupt " + file, e);
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.runflat.bench.fault;
 
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.cluster.LocalCluster;
 import java.util.Map;
 
 /** Disk faults that a Runflat node applies to itself, as its fault control file says. Needs no root. */

@@ -1,15 +1,13 @@
 package io.runflat.bench.fault;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.Waits;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
-import io.runflat.bench.history.ViolationKind;
-import io.runflat.bench.history.Violations;
-import io.runflat.bench.latency.RunClock;
-import io.runflat.bench.load.ClusterControl;
-import io.runflat.bench.load.LoadOptions;
-import io.runflat.bench.load.TimeWindow;
+import io.runflat.local.CommandException;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.workload.history.ViolationKind;
+import io.runflat.workload.latency.RunClock;
+import io.runflat.workload.load.LoadOptions;
+import io.runflat.workload.load.LocalClusterMonitor;
+import io.runflat.workload.load.TimeWindow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +16,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Runs fault schedules on a local cluster. The constructor validates them, so it may precede the nodes' start. */
-public final class LocalClusterControl implements ClusterControl {
+public final class LocalClusterControl extends LocalClusterMonitor {
     /** Longer than a broker's failure detection and metadata propagation, so that a stale ISR is not trusted. */
     private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
 
@@ -26,17 +24,16 @@ public final class LocalClusterControl implements ClusterControl {
 
     private record ScriptedFault(Fault fault, List<Duration> starts) {}
 
-    private final LocalCluster cluster;
     private final DiskFaults disks;
     private final LoadOptions load;
     private final List<ScriptedFault> scriptedFaults;
     private final Optional<RandomFaults> randomFaults;
 
     public LocalClusterControl(LocalCluster cluster, DiskFaults disks, LoadOptions load, FaultOptions options) {
+        super(cluster);
         if (options.randomSeed.isPresent() ? !options.scriptedFaults.isEmpty() : !options.randomKinds.isEmpty()) {
-            throw new BenchException("--random-faults excludes --fault, and --fault-kinds needs --random-faults");
+            throw new CommandException("--random-faults excludes --fault, and --fault-kinds needs --random-faults");
         }
-        this.cluster = cluster;
         this.disks = disks;
         this.load = load;
         this.scriptedFaults =
@@ -52,36 +49,6 @@ public final class LocalClusterControl implements ClusterControl {
         scriptedFaults.forEach(scripted -> schedules.add(() -> runScript(scripted, injector, context.clock())));
         randomFaults.ifPresent(faults -> schedules.add(() -> runRandomFaults(faults, injector, context)));
         return schedules;
-    }
-
-    @Override
-    public Optional<Duration> readBrokerCpuTime() {
-        return cluster.getBrokerIds().stream().map(cluster::getCpuTime).reduce(Duration::plus);
-    }
-
-    @Override
-    public long readBrokerMemoryBytes() {
-        return cluster.getBrokerIds().stream()
-                .mapToLong(cluster::getMemoryBytes)
-                .max()
-                .orElse(0);
-    }
-
-    @Override
-    public void checkNodes(Violations violations) {
-        checkNodes(listNodeIds(), violations);
-    }
-
-    private void checkNodes(List<Integer> nodeIds, Violations violations) {
-        for (int nodeId : nodeIds) {
-            if (!cluster.isRunning(nodeId)) {
-                Node node = cluster.getNode(nodeId);
-                violations.addViolation(
-                        ViolationKind.NODE_EXITED,
-                        node.getName() + " exited with code "
-                                + cluster.findExitCode(nodeId).orElse(-1) + "; see " + node.getLogFile());
-            }
-        }
     }
 
     private static void runScript(ScriptedFault scripted, FaultInjector injector, RunClock clock) {
@@ -116,7 +83,7 @@ public final class LocalClusterControl implements ClusterControl {
         FaultKind kind = resolveKind(window.name());
         load.checkStart("--fault " + window.name(), window.start());
         if (window.nodes().isEmpty()) {
-            throw new BenchException("--fault " + window.name() + " needs node=");
+            throw new CommandException("--fault " + window.name() + " needs node=");
         }
         List<Integer> nodeIds =
                 window.nodes().stream().flatMap(this::resolveNodes).distinct().toList();
@@ -130,7 +97,7 @@ public final class LocalClusterControl implements ClusterControl {
     private RandomFaults createRandomFaults(long seed, List<String> kindNames) {
         int replicaCount = load.getReplicationFactor(cluster.getBrokerIds().size());
         if (Math.min(replicaCount, cluster.getControllerIds().size()) < MIN_REDUNDANT_COUNT) {
-            throw new BenchException("--random-faults needs at least 3 replicas and 3 controllers, but there are "
+            throw new CommandException("--random-faults needs at least 3 replicas and 3 controllers, but there are "
                     + replicaCount + " and " + cluster.getControllerIds().size());
         }
         List<FaultKind> kinds = kindNames.isEmpty()
@@ -149,7 +116,7 @@ public final class LocalClusterControl implements ClusterControl {
     private FaultKind resolveKind(String name) {
         FaultKind kind = FaultKind.parseKind(name);
         if (!kind.isAvailable(disks)) {
-            throw new BenchException(
+            throw new CommandException(
                     "The fault " + name + " is not available on these disks. power-loss and cold-cache need"
                             + " --loop-disks, and throttle and stall-all on loop disks need the cgroup v1 blkio controller");
         }
@@ -164,7 +131,7 @@ public final class LocalClusterControl implements ClusterControl {
             case "controllers" -> cluster.getControllerIds().stream();
             default -> {
                 if (!name.matches("\\d{1,9}")) {
-                    throw new BenchException(
+                    throw new CommandException(
                             "node= must be IDs, brokers, controllers, active-controller or all, but is '" + name + "'");
                 }
                 yield Stream.of(cluster.getNode(Integer.parseInt(name)).id());
@@ -177,9 +144,5 @@ public final class LocalClusterControl implements ClusterControl {
         int brokerCount = cluster.getBrokerIds().size();
         return Math.max(
                 1, load.getBytesPerSecond() * load.getReplicationFactor(brokerCount) / brokerCount * percent / 100);
-    }
-
-    private List<Integer> listNodeIds() {
-        return cluster.getNodes().stream().map(Node::id).toList();
     }
 }

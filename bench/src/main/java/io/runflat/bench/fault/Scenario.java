@@ -1,11 +1,11 @@
 package io.runflat.bench.fault;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.load.LoadOptions;
-import io.runflat.bench.load.LoadRun;
-import io.runflat.bench.report.ReportPrinter;
-import io.runflat.bench.report.RunReport;
+import io.runflat.local.CommandException;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.workload.load.LoadOptions;
+import io.runflat.workload.load.LoadRun;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.RunReport;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -25,7 +25,7 @@ public final class Scenario {
         try {
             new CommandLine(scenario).setOverwrittenOptionsAllowed(true).parseArgs(arguments);
         } catch (ParameterException e) {
-            throw new BenchException(String.valueOf(e.getMessage()));
+            throw new CommandException(String.valueOf(e.getMessage()));
         }
         scenario.load.validateOptions();
         return scenario;

@@ -1,8 +1,8 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.SystemCommands;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.SystemCommands;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -37,7 +37,7 @@ public enum ExternalClient {
         try {
             SystemCommands.runCommand(probeCommand.toArray());
             return true;
-        } catch (BenchException _) {
+        } catch (CommandException _) {
             return false;
         }
     }

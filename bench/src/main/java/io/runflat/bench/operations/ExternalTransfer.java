@@ -2,9 +2,9 @@ package io.runflat.bench.operations;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.Waits;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,7 +40,7 @@ record ExternalTransfer(ExternalClient client, int recordCount, int recordSize, 
                         line.substring(line.lastIndexOf(' ') + 1).getBytes(US_ASCII)));
             }
         } catch (IOException e) {
-            throw new BenchException("Cannot use the files in " + directory, e);
+            throw new CommandException("Cannot use the files in " + directory, e);
         }
         context.checkResult(
                 values.getUnreadCount() == 0, values.getUnreadCount() + " acknowledged records are missing");
@@ -73,7 +73,7 @@ record ExternalTransfer(ExternalClient client, int recordCount, int recordSize, 
                 process.destroyForcibly();
             }
         } catch (IOException e) {
-            throw new BenchException("Cannot run " + command, e);
+            throw new CommandException("Cannot run " + command, e);
         }
     }
 }

@@ -1,7 +1,7 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.Tasks;
-import io.runflat.bench.Waits;
+import io.runflat.local.Tasks;
+import io.runflat.local.Waits;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.BenchException;
+import io.runflat.local.CommandException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -71,7 +71,7 @@ record JavaTransfer(
         producer.flush();
         Exception error = firstError.get();
         if (error != null) {
-            throw new BenchException("A send to " + topic + " failed", error);
+            throw new CommandException("A send to " + topic + " failed", error);
         }
     }
 
@@ -86,7 +86,7 @@ record JavaTransfer(
                 int index = values.checkValue(record.value());
                 int stream = record.partition() * producerCount + index % producerCount;
                 if (index < lastIndexes[stream]) {
-                    throw new BenchException("Partition " + record.partition() + " has value " + index + " after "
+                    throw new CommandException("Partition " + record.partition() + " has value " + index + " after "
                             + lastIndexes[stream]);
                 }
                 lastIndexes[stream] = index;

@@ -2,7 +2,7 @@ package io.runflat.bench.operations;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.runflat.bench.BenchException;
+import io.runflat.local.CommandException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
@@ -47,10 +47,10 @@ final class NumberedValues {
                         TEXT,
                         getTextOffset(index),
                         getTextOffset(index) + valueSize - INDEX_LENGTH)) {
-            throw new BenchException("Read a value of " + value.length + " bytes that was not sent");
+            throw new CommandException("Read a value of " + value.length + " bytes that was not sent");
         }
         if (readCounts.getAndIncrement(index) > 0) {
-            throw new BenchException("Read value " + index + " twice");
+            throw new CommandException("Read value " + index + " twice");
         }
         unreadCount.decrementAndGet();
         return index;

@@ -1,14 +1,14 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.Units;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.NodeLauncher;
-import io.runflat.bench.cluster.RunflatLauncher;
-import io.runflat.bench.load.GeneratorHeap;
-import io.runflat.bench.report.ReportPrinter;
-import io.runflat.bench.rig.Cleanup;
+import io.runflat.local.Cleanup;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Units;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.NodeLauncher;
+import io.runflat.local.cluster.RunflatLauncher;
+import io.runflat.workload.load.GeneratorHeap;
+import io.runflat.workload.report.ReportPrinter;
 import java.nio.file.Path;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;

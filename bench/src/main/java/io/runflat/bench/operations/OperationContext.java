@@ -1,8 +1,8 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.Tasks;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.CommandException;
+import io.runflat.local.Tasks;
+import io.runflat.local.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,7 +103,7 @@ final class OperationContext implements AutoCloseable {
 
     void checkResult(boolean isCorrect, String violation) {
         if (!isCorrect) {
-            throw new BenchException("Operation " + name + ": " + violation);
+            throw new CommandException("Operation " + name + ": " + violation);
         }
     }
 

@@ -1,7 +1,7 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.Units;
 import io.runflat.bench.rig.NodeOptions;
+import io.runflat.local.Units;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Mixin;

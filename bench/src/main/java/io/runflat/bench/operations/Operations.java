@@ -1,6 +1,6 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.BenchException;
+import io.runflat.local.CommandException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +19,10 @@ final class Operations {
         for (String name : names) {
             Operation operation = operations.get(name);
             if (operation == null) {
-                throw new BenchException("Unknown operation '" + name + "'; expected one of " + operations.keySet());
+                throw new CommandException("Unknown operation '" + name + "'; expected one of " + operations.keySet());
             }
             if (!operation.isInstalled()) {
-                throw new BenchException("The client of operation '" + name + "' is not installed");
+                throw new CommandException("The client of operation '" + name + "' is not installed");
             }
         }
         operations

@@ -1,6 +1,6 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.Units;
+import io.runflat.local.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package io.runflat.bench.operations;
 
-import io.runflat.bench.SystemCommands;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
-import io.runflat.bench.cluster.Ports;
+import io.runflat.local.SystemCommands;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
+import io.runflat.local.cluster.Ports;
 import java.nio.file.Path;
 import java.util.Map;
 

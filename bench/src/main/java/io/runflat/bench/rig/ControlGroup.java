@@ -1,7 +1,8 @@
 package io.runflat.bench.rig;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
+import io.runflat.local.Cleanup;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ record ControlGroup(Path directory) {
         try {
             Files.writeString(directory.resolve(name), value);
         } catch (IOException e) {
-            throw new BenchException("Cannot set " + directory.resolve(name) + " to " + value, e);
+            throw new CommandException("Cannot set " + directory.resolve(name) + " to " + value, e);
         }
     }
 
@@ -49,7 +50,7 @@ record ControlGroup(Path directory) {
         try {
             Files.delete(directory);
         } catch (IOException e) {
-            throw new BenchException("Cannot delete the cgroup " + directory, e);
+            throw new CommandException("Cannot delete the cgroup " + directory, e);
         }
     }
 }

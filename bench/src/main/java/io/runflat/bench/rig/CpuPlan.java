@@ -1,10 +1,11 @@
 package io.runflat.bench.rig;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.SystemCommands;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.Cleanup;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.SystemCommands;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,7 +21,7 @@ record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int cont
     CpuPlan {
         long requiredCount = (long) brokerCount * coresPerBroker + controllerCount + 1;
         if (cpus.size() < requiredCount) {
-            throw new BenchException("--cpus has " + cpus.size() + " CPUs, but " + brokerCount + " brokers of "
+            throw new CommandException("--cpus has " + cpus.size() + " CPUs, but " + brokerCount + " brokers of "
                     + coresPerBroker + " cores, " + controllerCount + " controllers and the generator need at least "
                     + requiredCount);
         }
@@ -53,7 +54,7 @@ record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int cont
                 .filter(line -> line.startsWith(ALLOWED_CPUS_KEY))
                 .map(line -> line.substring(ALLOWED_CPUS_KEY.length()).strip())
                 .findFirst()
-                .orElseThrow(() -> new BenchException("/proc/self/status has no " + ALLOWED_CPUS_KEY));
+                .orElseThrow(() -> new CommandException("/proc/self/status has no " + ALLOWED_CPUS_KEY));
     }
 
     String getBrokerCpus(int brokerIndex) {
@@ -83,7 +84,7 @@ record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int cont
         };
         try {
             SystemCommands.runCommand(command);
-        } catch (BenchException e) {
+        } catch (CommandException e) {
             // taskset fails if a thread exits between being listed and being pinned.
             SystemCommands.runCommand(command);
         }
@@ -92,7 +93,7 @@ record CpuPlan(List<Integer> cpus, int brokerCount, int coresPerBroker, int cont
     private static IntStream parseRange(String range) {
         Matcher matcher = RANGE.matcher(range);
         if (!matcher.matches()) {
-            throw new BenchException("--cpus must be a list such as 0-7,16, but contains '" + range + "'");
+            throw new CommandException("--cpus must be a list such as 0-7,16, but contains '" + range + "'");
         }
         int first = Integer.parseInt(matcher.group(1));
         return IntStream.rangeClosed(first, matcher.group(2) == null ? first : Integer.parseInt(matcher.group(2)));

@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.runflat.bench.BenchException;
+import io.runflat.local.CommandException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -34,7 +34,7 @@ final class LinuxCalls {
         try (Arena arena = Arena.ofConfined()) {
             var flags = arena.allocateFrom(JAVA_INT, EXT4_GOING_FLAGS_NOLOGFLUSH);
             if (callOnFile(mountPoint, descriptor -> callFunction(IOCTL, descriptor, EXT4_IOC_SHUTDOWN, flags)) != 0) {
-                throw new BenchException("EXT4_IOC_SHUTDOWN failed on " + mountPoint);
+                throw new CommandException("EXT4_IOC_SHUTDOWN failed on " + mountPoint);
             }
         }
     }
@@ -62,7 +62,7 @@ final class LinuxCalls {
         try {
             return (int) function.invokeWithArguments(arguments);
         } catch (Throwable e) {
-            throw new BenchException("A native call failed", e);
+            throw new CommandException("A native call failed", e);
         }
     }
 

@@ -1,10 +1,11 @@
 package io.runflat.bench.rig;
 
-import static io.runflat.bench.SystemCommands.runCommand;
+import static io.runflat.local.SystemCommands.runCommand;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.Units;
+import io.runflat.local.Cleanup;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Units;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -91,7 +92,7 @@ final class LoopDisk {
         for (long length = getFreeBytes() / 2; length >= 4096; length = Math.min(length, getFreeBytes()) / 2) {
             try {
                 runCommand("fallocate", "--offset", filledBytes, "--length", length, getFillerFile());
-            } catch (BenchException e) {
+            } catch (CommandException e) {
                 if (getFreeBytes() > length) {
                     throw e;
                 }
@@ -157,7 +158,7 @@ final class LoopDisk {
 
     private void checkFaultIsAllowed() {
         if (areFaultsDisabled) {
-            throw new BenchException("The disk at " + mountPoint + " is being released");
+            throw new CommandException("The disk at " + mountPoint + " is being released");
         }
         checkIsOwnMount();
     }
@@ -166,14 +167,14 @@ final class LoopDisk {
         checkIsOwnDevice();
         String source = runCommand("findmnt", "--noheadings", "--output", "SOURCE", "--mountpoint", mountPoint);
         if (!source.equals(device)) {
-            throw new BenchException(mountPoint + " holds " + source + " instead of " + device);
+            throw new CommandException(mountPoint + " holds " + source + " instead of " + device);
         }
     }
 
     private void checkIsOwnDevice() {
         String backingFile = readAttribute("loop/backing_file");
         if (!backingFile.equals(image.toString())) {
-            throw new BenchException(device + " is attached to " + backingFile + " instead of " + image);
+            throw new CommandException(device + " is attached to " + backingFile + " instead of " + image);
         }
     }
 

@@ -1,8 +1,9 @@
 package io.runflat.bench.rig;
 
-import io.runflat.bench.Units;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
+import io.runflat.local.Cleanup;
+import io.runflat.local.Units;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;

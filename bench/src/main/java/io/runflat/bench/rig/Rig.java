@@ -1,22 +1,23 @@
 package io.runflat.bench.rig;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.SystemCommands;
-import io.runflat.bench.Units;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.cluster.Node;
-import io.runflat.bench.cluster.NodeLauncher;
-import io.runflat.bench.cluster.RunflatLauncher;
 import io.runflat.bench.fault.DiskFaults;
 import io.runflat.bench.fault.InjectedDiskFaults;
 import io.runflat.bench.fault.LocalClusterControl;
 import io.runflat.bench.fault.Scenario;
-import io.runflat.bench.load.LoadOptions;
-import io.runflat.bench.load.LoadRun;
-import io.runflat.bench.report.ReportPrinter;
-import io.runflat.bench.report.RunReport;
+import io.runflat.local.Cleanup;
+import io.runflat.local.CommandException;
+import io.runflat.local.SystemCommands;
+import io.runflat.local.TemporaryDirectory;
+import io.runflat.local.Units;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
+import io.runflat.local.cluster.NodeLauncher;
+import io.runflat.local.cluster.RunflatLauncher;
+import io.runflat.workload.load.LoadOptions;
+import io.runflat.workload.load.LoadRun;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.RunReport;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -32,17 +33,17 @@ public final class Rig {
     private final Scenario scenario;
     private final LoadOptions load;
     private final ReportPrinter printer;
+    private final TemporaryDirectory directory;
     private final Cleanup cleanup;
     private final LoopDiskFaults loopDisks = new LoopDiskFaults();
-    private volatile boolean keepsFiles;
 
-    private Rig(RigOptions options, Scenario scenario, ReportPrinter printer, Cleanup cleanup) {
+    private Rig(RigOptions options, Scenario scenario, ReportPrinter printer, TemporaryDirectory directory) {
         this.options = options;
         this.scenario = scenario;
         this.load = scenario.getLoad();
         this.printer = printer;
-        this.cleanup = cleanup;
-        this.keepsFiles = options.keepsFiles;
+        this.directory = directory;
+        this.cleanup = directory.getCleanup();
     }
 
     /** Prints progress and the report. */
@@ -52,18 +53,16 @@ public final class Rig {
         options.nodes.validateOptions();
         Units.checkRange("--broker-memory", options.brokerMemoryBytes, Units.GIB / 2, 4096 * Units.GIB);
         if (options.hasLoopDisks && !SystemCommands.runCommand("id", "-u").equals("0")) {
-            throw new BenchException("Loop-mounted disks need root");
+            throw new CommandException("Loop-mounted disks need root");
         }
-        try (Cleanup cleanup = new Cleanup(printer::printLine)) {
-            return new Rig(options, scenario, printer, cleanup).runWithLauncher(launcher);
+        try (TemporaryDirectory directory =
+                new TemporaryDirectory(options.nodes.getParentDirectory(), options.keepsFiles, printer::printLine)) {
+            return new Rig(options, scenario, printer, directory).runWithLauncher(launcher);
         }
     }
 
     private RunReport runWithLauncher(NodeLauncher launcher) {
-        Path directory = cleanup.acquireResource(
-                () -> LocalFiles.createTemporaryDirectory(options.nodes.getParentDirectory(), "runflat-"),
-                this::releaseDirectory);
-        ClusterOptions clusterOptions = createClusterOptions(directory, launcher);
+        ClusterOptions clusterOptions = createClusterOptions(directory.getPath(), launcher);
         LocalCluster cluster = LocalCluster.openCluster(clusterOptions);
         DiskFaults disks = options.hasLoopDisks ? loopDisks : new InjectedDiskFaults(cluster);
         LocalClusterControl control = new LocalClusterControl(cluster, disks, load, scenario.getFaults());
@@ -75,15 +74,10 @@ public final class Rig {
         if (options.hasLoopDisks) {
             cluster.getNodes().forEach(node -> cleanup.addAction(() -> loopDisks.releaseDisk(node.id())));
         }
-        try {
-            RunReport report = runOnCluster(cluster, control);
-            keepsFiles |= !report.verdict().hasPassed();
-            printer.printReport(report);
-            return report;
-        } catch (RuntimeException e) {
-            keepsFiles |= !cleanup.isClosed();
-            throw e;
-        }
+        RunReport report = directory.runKeepingFilesOnFailure(
+                () -> runOnCluster(cluster, control), result -> result.verdict().hasPassed());
+        printer.printReport(report);
+        return report;
     }
 
     private RunReport runOnCluster(LocalCluster cluster, LocalClusterControl control) {
@@ -128,7 +122,7 @@ public final class Rig {
         long requiredBytes = options.brokerCount * brokerDiskBytes + options.controllerCount * CONTROLLER_DISK_BYTES;
         long freeBytes = cluster.getDirectory().toFile().getUsableSpace();
         if (requiredBytes > freeBytes) {
-            throw new BenchException("The disk images need " + requiredBytes / Units.MIB + " MiB, but "
+            throw new CommandException("The disk images need " + requiredBytes / Units.MIB + " MiB, but "
                     + options.nodes.getParentDirectory() + " has " + freeBytes / Units.MIB
                     + " MiB free. Shorten the run, or set --disk-size and a retention");
         }
@@ -160,14 +154,5 @@ public final class Rig {
                 cluster.getBrokerIds().stream().map(loopDisks::getDisk).toList();
         disks.forEach(LoopDisk::syncDisk);
         return disks.stream().mapToLong(LoopDisk::readWrittenBytes).sum();
-    }
-
-    private void releaseDirectory(Path directory) {
-        if (keepsFiles) {
-            printer.printLine("The cluster is stopped. Its files are kept in " + directory);
-        } else {
-            LocalFiles.deleteTree(directory);
-            printer.printLine("The cluster is stopped and its files are deleted.");
-        }
     }
 }

@@ -1,8 +1,7 @@
 package io.runflat.bench.rig;
 
-import io.runflat.bench.Units;
-import io.runflat.bench.Units.SizeConverter;
-import java.nio.file.Path;
+import io.runflat.local.Units;
+import io.runflat.local.Units.SizeConverter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,14 +58,6 @@ public final class RigOptions {
     public void enableIsolation() {
         hasLoopDisks = true;
         nodes.cpuList = nodes.cpuList.or(() -> Optional.of(CpuPlan.readAllowedCpuList()));
-    }
-
-    public void setParentDirectory(Path parentDirectory) {
-        nodes.parentDirectory = parentDirectory;
-    }
-
-    public void addJvmOption(String option) {
-        jvmOptions.add(option);
     }
 
     public long getBrokerMemoryBytes() {

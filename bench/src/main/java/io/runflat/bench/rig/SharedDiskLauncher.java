@@ -1,12 +1,12 @@
 package io.runflat.bench.rig;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.LocalFiles;
-import io.runflat.bench.SystemCommands;
-import io.runflat.bench.cluster.ClusterLayout;
-import io.runflat.bench.cluster.Node;
-import io.runflat.bench.cluster.NodeLauncher;
-import io.runflat.bench.cluster.RunflatLauncher;
+import io.runflat.local.CommandException;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.SystemCommands;
+import io.runflat.local.cluster.ClusterLayout;
+import io.runflat.local.cluster.Node;
+import io.runflat.local.cluster.NodeLauncher;
+import io.runflat.local.cluster.RunflatLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ record SharedDiskLauncher(RunflatLauncher original) implements NodeLauncher {
                     home.resolve("jdk"));
             Files.createSymbolicLink(node.getLogFile(), Files.createFile(home.resolve("server.log")));
         } catch (IOException e) {
-            throw new BenchException("Cannot install Runflat in " + home, e);
+            throw new CommandException("Cannot install Runflat in " + home, e);
         }
     }
 }

@@ -3,10 +3,10 @@ package io.runflat.bench.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.runflat.bench.BenchException;
-import io.runflat.bench.cluster.ClusterOptions;
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.load.TimeWindow;
+import io.runflat.local.CommandException;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.workload.load.TimeWindow;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +47,7 @@ class ScenarioTest {
                     Scenario scenario = Scenario.parseArguments(arguments.split(" ", -1));
                     new LocalClusterControl(cluster, new InjectedDiskFaults(cluster), scenario.load, scenario.faults);
                 })
-                .isInstanceOf(BenchException.class)
+                .isInstanceOf(CommandException.class)
                 .hasMessageContaining(expectedMessage);
     }
 

@@ -1,10 +1,10 @@
 package io.runflat.cli.operator;
 
-import io.runflat.bench.command.HelpOption;
 import io.runflat.cli.operator.ClusterSession.ClusterState;
 import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.local.HelpOption;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;

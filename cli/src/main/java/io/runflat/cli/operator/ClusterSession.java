@@ -1,7 +1,6 @@
 package io.runflat.cli.operator;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.runflat.bench.Waits;
 import io.runflat.common.Endpoint;
 import io.runflat.controller.client.ClusterObserver;
 import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
@@ -12,6 +11,8 @@ import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.controller.protocol.DescribeQuorumRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.local.CommandException;
+import io.runflat.local.Waits;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;

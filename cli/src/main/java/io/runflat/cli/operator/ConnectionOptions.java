@@ -1,10 +1,9 @@
 package io.runflat.cli.operator;
 
-import io.runflat.bench.Units;
-import io.runflat.bench.cluster.ClusterLayout;
-import io.runflat.bench.cluster.Node;
-import io.runflat.bench.command.LocalClusterCommands;
 import io.runflat.common.Endpoint;
+import io.runflat.local.Units;
+import io.runflat.local.cluster.ClusterLayout;
+import io.runflat.local.cluster.Node;
 import io.runflat.server.config.AddressFormats;
 import io.runflat.server.config.ConfigException;
 import io.runflat.server.config.PropertiesFile;

@@ -1,6 +1,7 @@
 package io.runflat.cli.operator;
 
 import io.runflat.common.TopicId;
+import io.runflat.local.CommandException;
 import io.runflat.storage.directory.DirectoryInspection;
 import io.runflat.storage.file.LocalFileSystem;
 import io.runflat.storage.log.InspectedLog;

@@ -3,6 +3,7 @@ package io.runflat.cli.operator;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
+import io.runflat.local.CommandException;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import java.io.BufferedReader;

@@ -1,8 +1,9 @@
 package io.runflat.cli.operator;
 
-import io.runflat.bench.Units;
 import io.runflat.cli.operator.ClusterSession.ClusterState;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
+import io.runflat.local.CommandException;
+import io.runflat.local.Units;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import java.io.IOException;

@@ -3,9 +3,9 @@ package io.runflat.cli.operator;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
-import io.runflat.bench.BenchException;
-import io.runflat.bench.command.HelpOption;
 import io.runflat.common.MalformedDataException;
+import io.runflat.local.CommandException;
+import io.runflat.local.HelpOption;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
@@ -52,7 +52,7 @@ abstract class OperatorCommand implements Callable<Integer> {
     public final Integer call() throws InterruptedException {
         try {
             return runCommand();
-        } catch (CommandException | BenchException | MalformedDataException | IOException e) {
+        } catch (CommandException | MalformedDataException | IOException e) {
             // The message of a FileSystemException is often only the path.
             String message = e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage());
             printProgress("Error: " + message);

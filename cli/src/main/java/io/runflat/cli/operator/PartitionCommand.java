@@ -1,6 +1,6 @@
 package io.runflat.cli.operator;
 
-import io.runflat.bench.command.HelpOption;
+import io.runflat.local.HelpOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

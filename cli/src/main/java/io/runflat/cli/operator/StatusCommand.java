@@ -1,8 +1,7 @@
 package io.runflat.cli.operator;
 
-import io.runflat.bench.cluster.LocalCluster;
-import io.runflat.bench.command.LocalClusterCommands;
-import io.runflat.bench.command.LocalClusterCommands.NodeState;
+import io.runflat.cli.operator.LocalClusterCommands.NodeState;
+import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.runflat.cli.operator;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.bench.Units;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.local.Units;
 import io.runflat.storage.BatchVisitor;
 import io.runflat.storage.directory.DirectoryInspection;
 import io.runflat.storage.log.InspectedLog;

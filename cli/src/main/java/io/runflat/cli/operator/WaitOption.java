@@ -1,6 +1,6 @@
 package io.runflat.cli.operator;
 
-import io.runflat.bench.Units;
+import io.runflat.local.Units;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,5 +1,0 @@
-/** The open-loop load generator, on the stock Java client. */
-@NullMarked
-package io.runflat.bench.load;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A run's result: its JSON form, its text form and the merging of shards. */
-@NullMarked
-package io.runflat.bench.report;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,68 @@
+package io.runflat.workload.history;
+
+import static io.runflat.workload.history.ViolationKind.LOST_COMMIT;
+import static io.runflat.workload.history.ViolationKind.OFFSET_GAP;
+import static io.runflat.workload.history.ViolationKind.OFFSET_REWIND;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the records that one consumer receives. Owned by that consumer's thread. */
+public final class ReadChecker {
+    private static final long NEWLY_ASSIGNED = -1;
+
+    private final History history;
+    private final ReadProgress progress;
+    private final boolean maySkipDeletedRecords;
+    private final long[] positions;
+    private final long[] committedAtAssignment;
+
+    /** @param readsOldRecords whether retention, if the topic has it, may legally overtake this reader */
+    public ReadChecker(History history, ReadProgress progress, boolean readsOldRecords) {
+        this.history = history;
+        this.progress = progress;
+        this.maySkipDeletedRecords = readsOldRecords && history.getSettings().hasRetention();
+        this.positions = new long[history.getSettings().partitionCount()];
+        this.committedAtAssignment = new long[positions.length];
+    }
+
+    /** After a rebalance, reading may resume anywhere from the last acknowledged commit to the delivered end. */
+    public void recordAssignment(int partition) {
+        positions[partition] = NEWLY_ASSIGNED;
+        committedAtAssignment[partition] = progress.getCommittedOffset(partition);
+    }
+
+    /** Returns the offset after the last record of the current assignment, or a negative value if there is none. */
+    public long getPosition(int partition) {
+        return positions[partition];
+    }
+
+    /** Returns whether the record is valid and was delivered to this reader's group for the first time. */
+    public boolean checkRecord(int partition, long offset, @Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+        long deliveredEnd = progress.deliveredEnds.getAndAccumulate(partition, offset + 1, Math::max);
+        if (offset != positions[partition]) {
+            checkDiscontinuity(partition, offset, deliveredEnd);
+        }
+        positions[partition] = offset + 1;
+        return history.recordRead(progress.name, partition, offset, key, value) && offset >= deliveredEnd;
+    }
+
+    private void checkDiscontinuity(int partition, long offset, long deliveredEnd) {
+        boolean isNewlyAssigned = positions[partition] == NEWLY_ASSIGNED;
+        long expected = isNewlyAssigned ? deliveredEnd : positions[partition];
+        Violations violations = history.getViolations();
+        if (offset > expected && maySkipDeletedRecords) {
+            history.assumedStartOffsets.getAndAccumulate(partition, offset, Math::max);
+        } else if (offset > expected) {
+            violations.addViolation(OFFSET_GAP, partition, offset, progress.name + " expected offset " + expected);
+        } else if (!isNewlyAssigned) {
+            violations.addViolation(OFFSET_REWIND, partition, offset, progress.name + " expected offset " + expected);
+        } else if (offset < committedAtAssignment[partition]) {
+            violations.addViolation(
+                    LOST_COMMIT,
+                    partition,
+                    offset,
+                    progress.name + " resumed below its committed offset " + committedAtAssignment[partition]);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Latency recording, by fault window and partition class. */
+@NullMarked
+package io.runflat.workload.latency;
+
+import org.jspecify.annotations.NullMarked;
