@@ -10,6 +10,7 @@ import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
+import io.runflat.storage.file.FormatVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -212,11 +213,12 @@ final class RecoveryTest {
     @Test
     void unknownFormatVersionIsRefused() throws IOException {
         storage.losePower();
-        ByteBuffer content = ByteBuffer.wrap(readFile(IDENTITY)).putInt(Integer.BYTES, 2);
+        ByteBuffer content = ByteBuffer.wrap(readFile(IDENTITY)).putInt(Integer.BYTES, FormatVersion.CURRENT + 1);
         int checksumIndex = content.capacity() - Integer.BYTES;
         writeBytes(IDENTITY, 0, content.putInt(checksumIndex, Checksums.computeChecksum(0, content, 0, checksumIndex)));
 
-        assertThatThrownBy(storage::openDirectory).hasMessageContaining("format version 2");
+        assertThatThrownBy(storage::openDirectory)
+                .hasMessageContaining("format version " + (FormatVersion.CURRENT + 1));
         assertThat(storage.fileSystem.getOpenHandleCount()).isZero();
     }
 

@@ -7,16 +7,18 @@ package io.runflat.storage.checkpoint;
 final class CheckpointFormat {
     static final String FILE_NAME = "checkpoint";
     static final int MAGIC = 0x52464350; // "RFCP"
-    static final int FORMAT_VERSION = 1;
     static final int RECORD_HEADER_SIZE = 9;
 
     static final byte HEADER = 1;
     static final byte BATCHES = 2;
 
-    /** The number of preceding runs that belong to the log, and its state. */
-    static final byte LOG = 3;
+    /** The number of preceding runs that belong to the log, and its state in format version 1. */
+    static final byte VERSION_1_LOG = 3;
 
     static final byte SUMMARY = 4;
+
+    /** The type implies format version 2, so that a damaged header record loses no log. */
+    static final byte LOG = 5;
 
     private CheckpointFormat() {}
 

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.Checksums;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.log.LogReplayer;
 import java.io.IOException;
@@ -72,16 +73,12 @@ public final class CheckpointReader {
 
     private void applyRecord(byte type, ByteBuf body) throws IOException {
         switch (type) {
-            case CheckpointFormat.HEADER -> {
-                int version = body.getInt(Integer.BYTES);
-                if (version != CheckpointFormat.FORMAT_VERSION) {
-                    throw new IOException(path + " has the unsupported format version " + version);
-                }
-            }
+            case CheckpointFormat.HEADER -> FormatVersion.requireSupported(body.getInt(Integer.BYTES), path);
             case CheckpointFormat.BATCHES -> runs.add(body);
-            case CheckpointFormat.LOG -> {
+            case CheckpointFormat.VERSION_1_LOG, CheckpointFormat.LOG -> {
                 if (body.readInt() == runs.size()) {
-                    replayer.restoreImage(body, runs);
+                    replayer.restoreImage(
+                            body, runs, type == CheckpointFormat.LOG ? FormatVersion.CURRENT : FormatVersion.FIRST);
                 }
                 runs.clear();
             }

@@ -5,6 +5,7 @@ import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.BlockWriter;
 import io.runflat.storage.file.Checksums;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.log.LogImage;
 import io.runflat.storage.memory.BatchRun;
@@ -26,8 +27,7 @@ public final class CheckpointWriter implements Closeable {
         this.output = new BlockWriter(file, 0, staging, context.scheduler()::recordWrite);
         writeRecord(
                 CheckpointFormat.HEADER,
-                Unpooled.copyInt(CheckpointFormat.MAGIC, CheckpointFormat.FORMAT_VERSION)
-                        .nioBuffer());
+                Unpooled.copyInt(CheckpointFormat.MAGIC, FormatVersion.CURRENT).nioBuffer());
     }
 
     static void deleteTemporaryFile(DirectoryContext context) throws IOException {

@@ -12,6 +12,7 @@ import io.runflat.storage.checkpoint.CheckpointReader;
 import io.runflat.storage.checkpoint.CheckpointSummary;
 import io.runflat.storage.checkpoint.CheckpointWriter;
 import io.runflat.storage.file.Blocks;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.ScrubPacer;
 import io.runflat.storage.log.DirectoryServices;
@@ -164,7 +165,9 @@ public final class DirectoryRecovery {
                         replay.isWalIntact());
             }
             // The ID changes first, because the new checkpoint erases the evidence of the loss.
-            identity = identity.withDirectoryId(DirectoryId.generate(random)).withWalFileCount(wal.getFileCount());
+            identity = identity.withDirectoryId(DirectoryId.generate(random))
+                    .withWalFileCount(wal.getFileCount())
+                    .withCurrentFormatVersion();
             identity.writeIdentity(context);
             wal.discardFrames();
             writeCheckpoint(identity, wal);
@@ -177,10 +180,17 @@ public final class DirectoryRecovery {
     private Identity recreateIdentity(@Nullable CheckpointSummary summary) throws IOException {
         int sharedEndIndex = Math.max(0, listSharedIndexes().getMax() + 1);
         if (summary == null) {
-            return new Identity(DirectoryId.NONE, DataDirectory.NO_FORMATION_ID, random.nextLong(), 0, sharedEndIndex);
+            return new Identity(
+                    DirectoryId.NONE,
+                    DataDirectory.NO_FORMATION_ID,
+                    random.nextLong(),
+                    0,
+                    sharedEndIndex,
+                    FormatVersion.CURRENT);
         }
         sharedEndIndex = Math.max(sharedEndIndex, summary.sharedFiles().firstLiveIndex());
-        return new Identity(DirectoryId.NONE, summary.formationId(), summary.walSalt(), 0, sharedEndIndex);
+        return new Identity(
+                DirectoryId.NONE, summary.formationId(), summary.walSalt(), 0, sharedEndIndex, FormatVersion.CURRENT);
     }
 
     /** Only for a damaged directory, since a large one has a million shared files. */

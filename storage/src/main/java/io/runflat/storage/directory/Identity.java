@@ -4,6 +4,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.Checksums;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,26 +17,36 @@ import org.jspecify.annotations.Nullable;
  * @param walFileCount recovery expects at least this many recycled WAL files
  * @param sharedEndIndex the index of the next shared file to create
  */
-record Identity(DirectoryId directoryId, long formationId, long walSalt, int walFileCount, int sharedEndIndex) {
+record Identity(
+        DirectoryId directoryId,
+        long formationId,
+        long walSalt,
+        int walFileCount,
+        int sharedEndIndex,
+        int formatVersion) {
     private static final String FILE_NAME = "identity";
     private static final int MAGIC = 0x52464944; // "RFID"
-    private static final int FORMAT_VERSION = 1;
     private static final int MIN_SIZE = 3 * Integer.BYTES;
 
     Identity withDirectoryId(DirectoryId value) {
-        return new Identity(value, formationId, walSalt, walFileCount, sharedEndIndex);
+        return new Identity(value, formationId, walSalt, walFileCount, sharedEndIndex, formatVersion);
     }
 
     Identity withFormationId(long value) {
-        return new Identity(directoryId, value, walSalt, walFileCount, sharedEndIndex);
+        return new Identity(directoryId, value, walSalt, walFileCount, sharedEndIndex, formatVersion);
     }
 
     Identity withWalFileCount(int value) {
-        return new Identity(directoryId, formationId, walSalt, value, sharedEndIndex);
+        return new Identity(directoryId, formationId, walSalt, value, sharedEndIndex, formatVersion);
     }
 
     Identity withSharedEndIndex(int value) {
-        return new Identity(directoryId, formationId, walSalt, walFileCount, value);
+        return new Identity(directoryId, formationId, walSalt, walFileCount, value, formatVersion);
+    }
+
+    /** Must be durable before a checkpoint or frame of the current version, which an older release would count as damage. */
+    Identity withCurrentFormatVersion() {
+        return new Identity(directoryId, formationId, walSalt, walFileCount, sharedEndIndex, FormatVersion.CURRENT);
     }
 
     static boolean exists(DirectoryContext context) throws IOException {
@@ -58,19 +69,20 @@ record Identity(DirectoryId directoryId, long formationId, long walSalt, int wal
                 || input.getInt(checksumIndex) != Checksums.computeChecksum(0, input, 0, checksumIndex)) {
             return null;
         }
-        int version = input.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IOException(
-                    path + " has format version " + version + ", but this release reads " + FORMAT_VERSION);
-        }
+        int version = FormatVersion.requireSupported(input.getInt(), path);
         return new Identity(
-                new DirectoryId(input.getLong()), input.getLong(), input.getLong(), input.getInt(), input.getInt());
+                new DirectoryId(input.getLong()),
+                input.getLong(),
+                input.getLong(),
+                input.getInt(),
+                input.getInt(),
+                version);
     }
 
     /** Atomic and durable. */
     void writeIdentity(DirectoryContext context) throws IOException {
         ByteBuffer output =
-                ByteBuffer.allocate(FileSystem.BLOCK_SIZE).putInt(MAGIC).putInt(FORMAT_VERSION);
+                ByteBuffer.allocate(FileSystem.BLOCK_SIZE).putInt(MAGIC).putInt(formatVersion);
         output.putLong(directoryId.value())
                 .putLong(formationId)
                 .putLong(walSalt)

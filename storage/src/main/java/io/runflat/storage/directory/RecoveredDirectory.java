@@ -10,6 +10,7 @@ import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.checkpoint.CheckpointSummary;
 import io.runflat.storage.checkpoint.Checkpointer;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.IoTask;
 import io.runflat.storage.io.MonitoredLoop;
@@ -139,6 +140,9 @@ final class RecoveredDirectory implements DataDirectory {
         return runInBackground(() -> {
             if (started) {
                 return;
+            }
+            if (identity.formatVersion() != FormatVersion.CURRENT) {
+                replaceIdentity(identity.withCurrentFormatVersion());
             }
             if (formationId != getFormationId()) {
                 replaceIdentity(identity.withFormationId(formationId));

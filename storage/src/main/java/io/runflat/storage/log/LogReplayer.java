@@ -65,14 +65,14 @@ public final class LogReplayer {
         return highestLogId;
     }
 
-    public void restoreImage(ByteBuf state, List<ByteBuf> unflushedRuns) throws IOException {
+    public void restoreImage(ByteBuf state, List<ByteBuf> unflushedRuns, int formatVersion) throws IOException {
         LogState log = addLog(LogState.decodePartitionId(state), state.readLong());
-        log.restoreImage(state, unflushedRuns, nowMs);
+        log.restoreImage(state, unflushedRuns, formatVersion, nowMs);
         log.removeSegmentsBelowStart();
         flushIfOverBudget(log);
     }
 
-    public void replayEntry(EntryHeader header, ByteBuf payload) throws IOException {
+    public void replayEntry(EntryHeader header, ByteBuf payload, int formatVersion) throws IOException {
         highestLogId = Math.max(highestLogId, header.logId());
         if (header.type() == EntryHeader.Type.CREATE) {
             PartitionId partitionId = LogState.decodePartitionId(payload);
@@ -101,7 +101,7 @@ public final class LogReplayer {
                 log.removeSegmentsBelowStart();
             }
             case RESET -> log.resetTo(LogState.decodePosition(payload), payload, nowMs);
-            case INTEGRITY -> log.restoreIntegrity(payload);
+            case INTEGRITY -> log.restoreIntegrity(payload, formatVersion);
             case DELETE -> removeLog(log);
             case CREATE, BARRIER -> throw new IllegalStateException("Unexpected WAL entry " + header);
         }

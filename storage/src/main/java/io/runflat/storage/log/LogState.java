@@ -139,7 +139,7 @@ public final class LogState {
         return Math.max(integrity.corruptRanges.findLastEnd(offset), integrity.lostRanges.findLastEnd(offset));
     }
 
-    void restoreIntegrity(ByteBuf input) {
+    void restoreIntegrity(ByteBuf input, int formatVersion) {
         integrity.decodeIntegrity(input);
         integrity.lostRanges.removeRange(tail.getEndOffset(), Long.MAX_VALUE);
         // Replay keeps in memory what had been flushed, and writes it to a new segment.
@@ -219,7 +219,7 @@ public final class LogState {
     }
 
     /** Fills a new log from an image. {@code input} is positioned after the partition ID and the log ID. */
-    void restoreImage(ByteBuf input, List<ByteBuf> unflushedRuns, long nowMs) {
+    void restoreImage(ByteBuf input, List<ByteBuf> unflushedRuns, int formatVersion, long nowMs) {
         version = input.readLong();
         startOffset = input.readLong();
         firstBatchOffset = input.readLong();
@@ -229,7 +229,7 @@ public final class LogState {
         segments.decodeSegments(partitionId, input);
         unflushedRuns.forEach(run -> appendBatches(run, nowMs));
         if (input.isReadable()) {
-            restoreIntegrity(input);
+            restoreIntegrity(input, formatVersion);
         }
         advanceCommittedOffset(committedOffset);
         checkFormat(

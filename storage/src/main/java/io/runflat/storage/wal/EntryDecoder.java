@@ -12,7 +12,7 @@ public final class EntryDecoder {
     /** Receives complete entries. The payload is valid only during the call. */
     @FunctionalInterface
     public interface EntryHandler {
-        void handleEntry(EntryHeader header, ByteBuf payload) throws IOException;
+        void handleEntry(EntryHeader header, ByteBuf payload, int formatVersion) throws IOException;
     }
 
     private record PartialEntry(EntryHeader header, ByteBuf payload, int payloadBytes) {}
@@ -24,7 +24,7 @@ public final class EntryDecoder {
         this.handler = handler;
     }
 
-    void decodePayload(ByteBuffer input, int continuationBytes) throws IOException {
+    void decodePayload(ByteBuffer input, int continuationBytes, int formatVersion) throws IOException {
         ByteBuffer continuation = takeBytes(input, continuationBytes);
         PartialEntry partial = partialEntry;
         // Without a partial entry, the continuation belongs to an entry that the checkpoint covers.
@@ -34,13 +34,13 @@ public final class EntryDecoder {
         } else if (partial != null
                 && partial.payload().writeBytes(continuation).readableBytes() == partial.payloadBytes()) {
             partialEntry = null;
-            handler.handleEntry(partial.header(), partial.payload());
+            handler.handleEntry(partial.header(), partial.payload(), formatVersion);
         }
         while (input.hasRemaining()) {
             EntryHeader header = EntryHeader.decodeHeader(input);
             int payloadBytes = input.getInt();
             if (payloadBytes <= input.remaining()) {
-                handler.handleEntry(header, Unpooled.wrappedBuffer(takeBytes(input, payloadBytes)));
+                handler.handleEntry(header, Unpooled.wrappedBuffer(takeBytes(input, payloadBytes)), formatVersion);
             } else {
                 // Grows with the frames that follow, not with the declared size.
                 ByteBuf payload = Unpooled.buffer(input.remaining(), payloadBytes);

@@ -2,6 +2,7 @@ package io.runflat.storage.wal;
 
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
+import io.runflat.storage.file.FormatVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -81,8 +82,14 @@ final class FrameBuilder {
         int payloadBytes = frame.position() - FrameHeader.SIZE;
         int checksum = Checksums.computeChecksum(sequence, frame, FrameHeader.SIZE, payloadBytes);
         // One write is in flight at a time, so the previous frame is durable.
-        FrameHeader header =
-                new FrameHeader(sequence, sequence - 1, metadataVersion, payloadBytes, continuationBytes, checksum);
+        FrameHeader header = new FrameHeader(
+                FormatVersion.CURRENT,
+                sequence,
+                sequence - 1,
+                metadataVersion,
+                payloadBytes,
+                continuationBytes,
+                checksum);
         header.encodeHeader(frame, salt);
         return frame.slice(0, header.getFrameBytes());
     }

@@ -3,6 +3,7 @@ package io.runflat.storage.wal;
 import static io.runflat.storage.file.Checksums.computeChecksum;
 
 import io.runflat.storage.file.Blocks;
+import io.runflat.storage.file.FormatVersion;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param continuationBytes the leading payload bytes that belong to an entry from an earlier frame
  */
 record FrameHeader(
+        int formatVersion,
         long sequence,
         long syncedSequence,
         long metadataVersion,
@@ -23,28 +25,33 @@ record FrameHeader(
     static final int SIZE = 48;
 
     /** Starts a new file, which tells it from a file with a damaged first block. Real sequences start at 1. */
-    static final FrameHeader UNUSED_FILE = new FrameHeader(0, 0, 0, 0, 0, 0);
+    static final FrameHeader UNUSED_FILE = new FrameHeader(FormatVersion.CURRENT, 0, 0, 0, 0, 0, 0);
 
     private static final int MAGIC = 0x5246574C; // "RFWL"
-    private static final int FORMAT_VERSION = 1;
     private static final int CHECKSUM_INDEX = SIZE - Integer.BYTES;
 
     /** Returns null unless an intact header starts at {@code index}. */
     static @Nullable FrameHeader decodeHeader(ByteBuffer buffer, int index, long salt) {
         if (buffer.getInt(index) != MAGIC
-                || buffer.getInt(index + Integer.BYTES) != FORMAT_VERSION
+                || !FormatVersion.isSupported(buffer.getInt(index + Integer.BYTES))
                 || buffer.getInt(index + CHECKSUM_INDEX) != computeChecksum(salt, buffer, index, CHECKSUM_INDEX)) {
             return null;
         }
-        ByteBuffer input = buffer.slice(index, SIZE).position(2 * Integer.BYTES);
+        ByteBuffer input = buffer.slice(index, SIZE).position(Integer.BYTES);
         return new FrameHeader(
-                input.getLong(), input.getLong(), input.getLong(), input.getInt(), input.getInt(), input.getInt());
+                input.getInt(),
+                input.getLong(),
+                input.getLong(),
+                input.getLong(),
+                input.getInt(),
+                input.getInt(),
+                input.getInt());
     }
 
     void encodeHeader(ByteBuffer frame, long salt) {
         frame.slice(0, SIZE)
                 .putInt(MAGIC)
-                .putInt(FORMAT_VERSION)
+                .putInt(formatVersion)
                 .putLong(sequence)
                 .putLong(syncedSequence)
                 .putLong(metadataVersion)

@@ -180,7 +180,8 @@ public final class WalRecovery {
             }
             decoder.decodePayload(
                     content.slice(next.position() + FrameHeader.SIZE, header.payloadBytes()),
-                    header.continuationBytes());
+                    header.continuationBytes(),
+                    header.formatVersion());
             metadataVersion = Math.max(metadataVersion, header.metadataVersion());
             next = next.skipFrame(header.getFrameBytes());
             cursor = next;

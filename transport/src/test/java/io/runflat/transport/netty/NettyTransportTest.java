@@ -230,7 +230,7 @@ class NettyTransportTest {
     @Test
     void closesTheConnectionAfterAChecksumMismatch() throws Exception {
         try (Socket socket = openSocket()) {
-            ByteBuf handshake = new Handshake(ProtocolVersions.SUPPORTED, "cluster", "record").encode(allocator);
+            ByteBuf handshake = new Handshake(new ProtocolVersions(1, 1), "cluster", "record").encode(allocator);
             socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));
             handshake.release();
             ByteBuf expectedReply = Unpooled.buffer()

@@ -1,0 +1,25 @@
+package io.runflat.storage.file;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The format versions of a data directory's files. A release writes {@link #CURRENT} and reads all earlier ones. */
+public final class FormatVersion {
+    public static final int FIRST = 1;
+    public static final int CURRENT = 2;
+
+    private FormatVersion() {}
+
+    public static boolean isSupported(int version) {
+        return FIRST <= version && version <= CURRENT;
+    }
+
+    /** Returns {@code version}, which was read from the file at {@code path}. */
+    public static int requireSupported(int version, Path path) throws IOException {
+        if (!isSupported(version)) {
+            throw new IOException(
+                    path + " has format version " + version + ", but this release reads " + FIRST + " to " + CURRENT);
+        }
+        return version;
+    }
+}
