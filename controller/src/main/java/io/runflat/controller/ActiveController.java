@@ -1,5 +1,6 @@
 package io.runflat.controller;
 
+import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.admin.BrokerConfigControl;
@@ -10,6 +11,7 @@ import io.runflat.controller.admin.TopicTombstones;
 import io.runflat.controller.broker.BrokerControl;
 import io.runflat.controller.broker.BrokerProber;
 import io.runflat.controller.broker.BrokerRegistrations;
+import io.runflat.controller.broker.ClusterVersionControl;
 import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.partition.IsrProposals;
 import io.runflat.controller.partition.PartitionControl;
@@ -40,9 +42,12 @@ import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.service.Responder;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -66,6 +71,7 @@ final class ActiveController {
     private final PartitionControl partitions;
     private final BrokerControl brokers;
     private final BrokerRegistrations registrations;
+    private final ClusterVersionControl clusterVersion;
     private final IsrProposals proposals;
     private final RecoveryElections recoveries;
     private final PreferredElections preferredElections;
@@ -98,6 +104,9 @@ final class ActiveController {
                 new BrokerProber(transport, loop));
         this.responses = new PendingResponses(writer, brokers::getLowestAppliedVersion);
         this.registrations = new BrokerRegistrations(writer, brokers, partitions);
+        SortedMap<Integer, Endpoint> otherVoters = new TreeMap<>(config.voters());
+        otherVoters.remove(config.nodeId());
+        this.clusterVersion = new ClusterVersionControl(otherVoters, writer, transport, loop);
         this.proposals = new IsrProposals(state, partitions);
         this.recoveries = new RecoveryElections(config.recoveryWaitMs(), state, partitions);
         this.preferredElections = new PreferredElections(
@@ -117,6 +126,7 @@ final class ActiveController {
     void start() {
         if (state.getFormationId() == MetadataState.NO_FORMATION_ID) {
             writer.writeRecord(new MetadataRecord.Formation(random.nextLong(1, Long.MAX_VALUE), config.clusterId()));
+            writer.writeRecord(new MetadataRecord.ClusterVersionChange(ClusterVersion.LATEST));
         }
         lastTickMs = loop.getClock().getMonotonicMs();
         tickTask = loop.schedulePeriodic(TICK_MS, this::handleTick);
@@ -128,6 +138,7 @@ final class ActiveController {
         }
         writer.close();
         brokers.close();
+        clusterVersion.close();
         responses.failAll();
         deferredRequests.failAll();
     }
@@ -160,6 +171,7 @@ final class ActiveController {
         partitions.advanceTime(elapsedMs, brokers::isUnresponsive);
         recoveries.advanceTime(elapsedMs);
         preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());
+        clusterVersion.advanceTime(elapsedMs);
         tombstones.advanceTime(elapsedMs);
         deferredRequests.advanceTime(elapsedMs);
         responses.advanceTime(elapsedMs);

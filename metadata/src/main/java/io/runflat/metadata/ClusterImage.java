@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * reference. A reader may miss intermediate images.
  *
  * @param version increases with every committed change
+ * @param clusterVersion the {@link ClusterVersion} that every node supports
  */
 public record ClusterImage(
         long formationId,
@@ -22,9 +23,29 @@ public record ClusterImage(
         SortedMap<TopicId, TopicInfo> topics,
         SortedMap<String, TopicInfo> topicsByName,
         SecurityImage security,
-        BrokerOverrides overrides) {
+        BrokerOverrides overrides,
+        int clusterVersion) {
     public static final ClusterImage EMPTY = new ClusterImage(
-            0, 0, Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap());
+            0,
+            0,
+            Collections.emptySortedMap(),
+            Collections.emptySortedMap(),
+            Collections.emptySortedMap(),
+            SecurityImage.EMPTY,
+            BrokerOverrides.EMPTY,
+            ClusterVersion.INITIAL);
+
+    /** Creates an image of the latest cluster version. */
+    public ClusterImage(
+            long formationId,
+            long version,
+            SortedMap<Integer, BrokerInfo> brokers,
+            SortedMap<TopicId, TopicInfo> topics,
+            SortedMap<String, TopicInfo> topicsByName,
+            SecurityImage security,
+            BrokerOverrides overrides) {
+        this(formationId, version, brokers, topics, topicsByName, security, overrides, ClusterVersion.LATEST);
+    }
 
     /** Creates an image without ACLs, credentials, quotas and dynamic broker settings. */
     public ClusterImage(

@@ -66,6 +66,10 @@ public sealed interface MetadataRecord {
     @WireTag(11)
     record TombstoneRemoval(String name) implements MetadataRecord {}
 
+    /** Raises the {@link ClusterVersion}. A cluster without this record has the initial one. */
+    @WireTag(12)
+    record ClusterVersionChange(int clusterVersion) implements MetadataRecord {}
+
     @WireTag(20)
     record AclAddition(Acl acl) implements MetadataRecord {}
 

@@ -30,6 +30,7 @@ public final class MetadataState {
     private final SecurityState security = new SecurityState();
     private MetadataRecord.Formation formation = new MetadataRecord.Formation(NO_FORMATION_ID, "");
     private BrokerOverrides overrides = BrokerOverrides.EMPTY;
+    private int clusterVersion = ClusterVersion.INITIAL;
     private int partitionCount;
     private int initialLeaderEpoch;
     private long nextProducerId;
@@ -46,6 +47,7 @@ public final class MetadataState {
     public void applyRecord(MetadataRecord record) {
         switch (record) {
             case MetadataRecord.Formation newFormation -> formation = newFormation;
+            case MetadataRecord.ClusterVersionChange change -> clusterVersion = change.clusterVersion();
             case MetadataRecord.Broker broker -> brokers.put(broker.info().id(), broker);
             case MetadataRecord.BrokerConfig config ->
                 overrides = overrides.replaceValues(config.brokerId(), config.values());
@@ -102,6 +104,9 @@ public final class MetadataState {
     public List<MetadataRecord> createRecords() {
         List<MetadataRecord> records = new ArrayList<>(partitionCount + topics.size() + brokers.size() + 3);
         records.add(formation);
+        if (clusterVersion > ClusterVersion.INITIAL) {
+            records.add(new MetadataRecord.ClusterVersionChange(clusterVersion));
+        }
         records.add(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         records.add(new MetadataRecord.NextProducerId(nextProducerId));
         records.addAll(brokers.values());
@@ -133,7 +138,8 @@ public final class MetadataState {
                 Collections.unmodifiableSortedMap(byId),
                 Collections.unmodifiableSortedMap(byName),
                 security.createImage(),
-                overrides);
+                overrides,
+                clusterVersion);
         return lastImage;
     }
 
@@ -158,6 +164,10 @@ public final class MetadataState {
 
     public String getClusterId() {
         return formation.clusterId();
+    }
+
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     public SecurityState getSecurity() {

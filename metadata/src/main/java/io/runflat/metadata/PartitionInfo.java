@@ -2,7 +2,9 @@ package io.runflat.metadata;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The controller's decisions about one partition.
  *
- * @param replicas broker IDs with the preferred leader first; during a reassignment, the old and the new replicas
+ * <p>Each assigned replica has a <em>slot</em>, which is named by its broker ID and which its substitutes share. At most one
+ * member of a slot is in the ISR, so the durable copies of a committed record are in distinct slots.
+ *
+ * @param replicas every broker that hosts a log: the assigned replicas with the preferred leader first, then the
+ *     substitutes. During a reassignment, the old and the new replicas are assigned.
  * @param directories parallel to {@code replicas}: where each replica was created with the partition or last admitted
  *     to the ISR, otherwise {@link DirectoryId#NONE}; {@link DirectoryId#REVOKED} after a lossy forced election
  * @param targetReplicas the replicas after the current reassignment, or empty
@@ -22,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param recovering whether replicas must report their positions for a recovery election
  * @param forcedElectionEpoch the last leader epoch that began with a forced, possibly lossy election, or -1
  * @param addingReplicas the replicas that the partition did not have before the current reassignment
+ * @param substitutes at most one per slot is not retiring; null only in metadata of cluster version 1
+ * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
  */
 public record PartitionInfo(
         List<Integer> replicas,
@@ -36,14 +44,172 @@ public record PartitionInfo(
         int handoverTarget,
         boolean recovering,
         int forcedElectionEpoch,
-        List<Integer> addingReplicas) {
+        List<Integer> addingReplicas,
+        @Nullable List<Substitute> substitutes,
+        @Nullable List<Integer> incompleteReplicas) {
     public static final int NO_BROKER = -1;
+
+    public PartitionInfo {
+        substitutes = Objects.requireNonNullElse(substitutes, List.of());
+        incompleteReplicas = Objects.requireNonNullElse(incompleteReplicas, List.of());
+    }
+
+    /** Creates a partition without substitutes, whose replicas are complete. */
+    public PartitionInfo(
+            List<Integer> replicas,
+            List<DirectoryId> directories,
+            List<Integer> targetReplicas,
+            List<Integer> isr,
+            int leader,
+            int leaderEpoch,
+            int partitionEpoch,
+            int minInsyncReplicas,
+            int recoveryMinInsyncReplicas,
+            int handoverTarget,
+            boolean recovering,
+            int forcedElectionEpoch,
+            List<Integer> addingReplicas) {
+        this(
+                replicas,
+                directories,
+                targetReplicas,
+                isr,
+                leader,
+                leaderEpoch,
+                partitionEpoch,
+                minInsyncReplicas,
+                recoveryMinInsyncReplicas,
+                handoverTarget,
+                recovering,
+                forcedElectionEpoch,
+                addingReplicas,
+                List.of(),
+                List.of());
+    }
+
+    @Override
+    public List<Substitute> substitutes() {
+        return Objects.requireNonNull(substitutes);
+    }
+
+    @Override
+    public List<Integer> incompleteReplicas() {
+        return Objects.requireNonNull(incompleteReplicas);
+    }
+
+    /** Returns the replicas without the substitutes. */
+    public List<Integer> getAssignedReplicas() {
+        return substitutes().isEmpty()
+                ? replicas
+                : replicas.subList(0, replicas.size() - substitutes().size());
+    }
+
+    public boolean isComplete(int brokerId) {
+        return !incompleteReplicas().contains(brokerId);
+    }
+
+    public List<Integer> getCompleteIsr() {
+        return incompleteReplicas().isEmpty()
+                ? isr
+                : isr.stream().filter(this::isComplete).toList();
+    }
+
+    public @Nullable Substitute findSubstitute(int brokerId) {
+        for (Substitute substitute : substitutes()) {
+            if (substitute.brokerId() == brokerId) {
+                return substitute;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the substitute in {@code slot} that is not retiring. */
+    public @Nullable Substitute findActiveSubstitute(int slot) {
+        for (Substitute substitute : substitutes()) {
+            if (substitute.originalId() == slot && !substitute.isRetiring()) {
+                return substitute;
+            }
+        }
+        return null;
+    }
+
+    public int getSlot(int brokerId) {
+        Substitute substitute = findSubstitute(brokerId);
+        return substitute == null ? brokerId : substitute.originalId();
+    }
+
+    public List<Integer> getSlotMembers(int slot) {
+        return replicas.stream().filter(id -> getSlot(id) == slot).toList();
+    }
+
+    /** Returns the ISR member in the slot of {@code brokerId}, or {@link #NO_BROKER}. */
+    public int findSlotIsrMember(int brokerId) {
+        int slot = getSlot(brokerId);
+        for (int memberId : isr) {
+            if (getSlot(memberId) == slot) {
+                return memberId;
+            }
+        }
+        return NO_BROKER;
+    }
+
+    /** Returns whether the controller wants this replica, and no other member of its slot, in the ISR. */
+    public boolean isPreferredMember(int brokerId) {
+        int slot = getSlot(brokerId);
+        Substitute active = findActiveSubstitute(slot);
+        return brokerId == (active == null ? slot : active.brokerId());
+    }
+
+    /** Returns whether a replica outside the ISR should be admitted once it has caught up, by a swap if necessary. */
+    public boolean canEnterSlot(int brokerId) {
+        int occupant = findSlotIsrMember(brokerId);
+        return occupant == NO_BROKER || (occupant != leader && isPreferredMember(brokerId));
+    }
+
+    /** Returns whether the replica is meant to stay, so that copying its absent ranges is useful. */
+    public boolean shouldBackfill(int brokerId) {
+        int slot = getSlot(brokerId);
+        Substitute active = findActiveSubstitute(slot);
+        return brokerId == (active != null && active.role() == Substitute.Role.PERMANENT ? active.brokerId() : slot);
+    }
+
+    /**
+     * Returns the replicas that a release drops, all of them outside the ISR: retiring substitutes, and each original
+     * whose permanent substitute is a complete ISR member.
+     */
+    public List<Integer> getReleasableReplicas() {
+        if (substitutes().isEmpty()) {
+            return List.of();
+        }
+        List<Integer> releasable = new ArrayList<>();
+        for (Substitute substitute : substitutes()) {
+            int brokerId = substitute.brokerId();
+            if (substitute.isRetiring() && !isr.contains(brokerId)) {
+                releasable.add(brokerId);
+            } else if (substitute.role() == Substitute.Role.PERMANENT
+                    && isr.contains(brokerId)
+                    && isComplete(brokerId)) {
+                releasable.add(substitute.originalId());
+            }
+        }
+        return releasable;
+    }
+
+    /** Returns whether fewer than k ISR members are complete and undamaged, so a releasable replica may have a needed copy. */
+    public boolean isReleaseAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
+        return getCompleteIsr().stream()
+                        .filter(brokerId -> !isDamaged(brokerId, partitionId, findBroker))
+                        .count()
+                < minInsyncReplicas;
+    }
 
     /** Returns the replicas that the current reassignment drops. */
     public List<Integer> getRemovingReplicas() {
         return targetReplicas.isEmpty()
                 ? List.of()
-                : replicas.stream().filter(id -> !targetReplicas.contains(id)).toList();
+                : getAssignedReplicas().stream()
+                        .filter(id -> !targetReplicas.contains(id))
+                        .toList();
     }
 
     /** Returns whether writes are refused until another replica joins the ISR. */
@@ -64,10 +230,7 @@ public record PartitionInfo(
 
     /** Returns whether a target replica is damaged, so that an undamaged one that is to go may have the last good copy. */
     public boolean isReassignmentAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
-        Predicate<Integer> isDamaged = brokerId -> {
-            BrokerInfo broker = findBroker.apply(brokerId);
-            return broker != null && broker.hasDamagedReplica(partitionId);
-        };
+        Predicate<Integer> isDamaged = brokerId -> isDamaged(brokerId, partitionId, findBroker);
         return targetReplicas.stream().anyMatch(isDamaged)
                 && !getRemovingReplicas().stream().allMatch(isDamaged);
     }
@@ -75,5 +238,11 @@ public record PartitionInfo(
     public DirectoryId getDirectoryId(int brokerId) {
         int index = replicas.indexOf(brokerId);
         return index < 0 ? DirectoryId.NONE : directories.get(index);
+    }
+
+    private static boolean isDamaged(
+            int brokerId, PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
+        BrokerInfo broker = findBroker.apply(brokerId);
+        return broker != null && broker.hasDamagedReplica(partitionId);
     }
 }

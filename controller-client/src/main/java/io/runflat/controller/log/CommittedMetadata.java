@@ -4,23 +4,21 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.List;
 
 /** Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded. */
 public final class CommittedMetadata {
-    /**
-     * The oldest format that a reader must know to apply what this release writes. Optional components that a reader may
-     * skip do not raise it; a new record type or enum constant does.
-     */
-    private static final int FORMAT_VERSION = 1;
-
     private static final MessageCodec<Header> HEADER_CODEC = MessageCodec.create(Header.class);
     private static final MessageCodec<Entry> ENTRY_CODEC = MessageCodec.create(Entry.class);
     private static final MessageCodec<Snapshot> SNAPSHOT_CODEC = MessageCodec.create(Snapshot.class);
 
-    /** The start of an entry and of a snapshot, in every release. */
+    /**
+     * The start of an entry and of a snapshot, in every release. {@code formatVersion} is the cluster version, so a node
+     * that does not support it applies nothing that it could misread.
+     */
     private record Header(int formatVersion) {}
 
     /** The changes from {@code version - 1} to {@code version}, computed by the leader of {@code term}. */
@@ -32,8 +30,8 @@ public final class CommittedMetadata {
     private long version;
     private Position position = Position.NONE;
 
-    public static byte[] encodeEntry(long term, long version, List<MetadataRecord> records) {
-        return ENTRY_CODEC.encode(new Entry(FORMAT_VERSION, term, version, records));
+    public static byte[] encodeEntry(int clusterVersion, long term, long version, List<MetadataRecord> records) {
+        return ENTRY_CODEC.encode(new Entry(clusterVersion, term, version, records));
     }
 
     /**
@@ -59,7 +57,7 @@ public final class CommittedMetadata {
     }
 
     public byte[] createSnapshot() {
-        return SNAPSHOT_CODEC.encode(new Snapshot(FORMAT_VERSION, version, state.createRecords()));
+        return SNAPSHOT_CODEC.encode(new Snapshot(state.getClusterVersion(), version, state.createRecords()));
     }
 
     public ClusterImage createImage() {
@@ -82,9 +80,9 @@ public final class CommittedMetadata {
 
     private static byte[] requireKnownFormat(byte[] bytes) {
         int formatVersion = HEADER_CODEC.decode(bytes).formatVersion();
-        if (formatVersion > FORMAT_VERSION) {
+        if (formatVersion > ClusterVersion.LATEST) {
             throw new MalformedDataException("The cluster's metadata has format version " + formatVersion
-                    + ", but this release reads up to " + FORMAT_VERSION + "; upgrade this node");
+                    + ", but this release reads up to " + ClusterVersion.LATEST + "; upgrade this node");
         }
         return bytes;
     }

@@ -54,7 +54,7 @@ public final class MetadataWriter {
     public void flushBatch() {
         boolean hasCapacity = appendedVersion - committed.getVersion() < MAX_UNCOMMITTED_ENTRIES;
         if (!closed && !batch.isEmpty() && (hasCapacity || isBatchLarge())) {
-            byte[] entry = CommittedMetadata.encodeEntry(term, ++appendedVersion, batch);
+            byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, ++appendedVersion, batch);
             batch = new ArrayList<>();
             log.append(term, entry);
         }

@@ -18,13 +18,24 @@ public record ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer
     /**
      * @param position the log end after the replica applied {@code leaderEpoch}
      * @param logStartOffset null from a broker that does not report it
+     * @param incomplete whether the log has absent ranges; null from a broker of version 1, whose logs have none
      */
     public record Answer(
             PartitionId partitionId,
             int leaderEpoch,
             DirectoryId directoryId,
             LogPosition position,
-            @Nullable Long logStartOffset) {}
+            @Nullable Long logStartOffset,
+            @Nullable Boolean incomplete) {
+        public Answer(
+                PartitionId partitionId,
+                int leaderEpoch,
+                DirectoryId directoryId,
+                LogPosition position,
+                @Nullable Long logStartOffset) {
+            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null);
+        }
+    }
 
     public record Response(ControllerError error) {}
 

@@ -47,9 +47,9 @@ class CommittedMetadataTest {
     @Test
     void refusesANewerFormatWithoutApplyingAnyOfIt() {
         LaterRecord formation = new LaterRecord.Formation(7, "cluster", null);
-        byte[] snapshot = MessageCodec.create(LaterSnapshot.class).encode(new LaterSnapshot(2, 1, List.of(formation)));
-        assertThatThrownBy(() -> metadata.applyEntry(POSITION, encodeEntry(2, formation, new LaterRecord.AddedType())))
-                .hasMessageContainingAll("format version 2", "upgrade this node");
+        byte[] snapshot = MessageCodec.create(LaterSnapshot.class).encode(new LaterSnapshot(3, 1, List.of(formation)));
+        assertThatThrownBy(() -> metadata.applyEntry(POSITION, encodeEntry(3, formation, new LaterRecord.AddedType())))
+                .hasMessageContainingAll("format version 3", "upgrade this node");
         assertThatThrownBy(() -> metadata.loadSnapshot(POSITION, snapshot)).hasMessageContaining("upgrade this node");
         assertThat(metadata.getVersion()).isZero();
         assertThat(metadata.getState().getFormationId()).isZero();

@@ -14,6 +14,7 @@ import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -57,6 +58,7 @@ public final class IsrProposals {
             return INVALID_REQUEST;
         }
         PartitionChange change = new PartitionChange(partition);
+        recordCompleteness(proposal, change);
         ControllerError error = switch (proposal.action()) {
             case CHANGE_ISR -> changeIsr(proposal, change);
             case COMPLETE_HANDOVER -> completeHandover(change);
@@ -65,6 +67,7 @@ public final class IsrProposals {
                 change.confirmMinInsyncReplicas();
                 yield NONE;
             }
+            case RELEASE_REPLICAS -> releaseReplicas(proposal, change);
         };
         if (error == NONE) {
             change.requireEpochIncrease();
@@ -73,7 +76,7 @@ public final class IsrProposals {
         return error;
     }
 
-    /** The ISR has distinct replicas, each new member has one admission, and only {@code CHANGE_ISR} admits. */
+    /** The ISR has replicas of distinct slots, each new member has one admission, and only {@code CHANGE_ISR} admits. */
     private static boolean isWellFormed(Proposal proposal, PartitionInfo partition) {
         List<Integer> isr = proposal.isr();
         List<Integer> added = isr.stream()
@@ -83,14 +86,25 @@ public final class IsrProposals {
         List<Integer> admitted =
                 proposal.admissions().stream().map(Admission::brokerId).sorted().toList();
         return partition.replicas().containsAll(isr)
-                && isr.stream().distinct().count() == isr.size()
+                && isr.stream().map(partition::getSlot).distinct().count() == isr.size()
                 && added.equals(admitted)
                 && (added.isEmpty() || proposal.action() == AlterPartitionsRequest.Action.CHANGE_ISR);
     }
 
+    private static void recordCompleteness(Proposal proposal, PartitionChange change) {
+        List<Integer> incompleteReplicas = proposal.incompleteReplicas();
+        if (incompleteReplicas == null) {
+            proposal.admissions().forEach(admission -> change.setComplete(admission.brokerId(), true));
+        } else {
+            proposal.isr().forEach(brokerId -> change.setComplete(brokerId, !incompleteReplicas.contains(brokerId)));
+        }
+    }
+
     private ControllerError changeIsr(Proposal proposal, PartitionChange change) {
         PartitionInfo partition = change.getPrevious();
-        boolean removesMember = !proposal.isr().containsAll(partition.isr());
+        List<Integer> slots = proposal.isr().stream().map(partition::getSlot).toList();
+        boolean removesMember =
+                !partition.isr().stream().map(partition::getSlot).allMatch(slots::contains);
         if (!proposal.isr().contains(partition.leader())
                 || (removesMember && proposal.isr().size() < partition.minInsyncReplicas())) {
             return INVALID_REQUEST;
@@ -126,12 +140,42 @@ public final class IsrProposals {
                 || targetReplicas.stream().map(partition::getDirectoryId).anyMatch(DirectoryId.NONE::equals)) {
             return INVALID_REQUEST;
         }
+        if (!targetReplicas.stream().allMatch(change::isComplete)) {
+            return INELIGIBLE_REPLICA;
+        }
         if (partition.isReassignmentAwaitingRepair(proposal.partitionId(), state::findBroker)) {
             CodeProbes.recordHit("controller.reassignment_waits_for_repair");
             return INELIGIBLE_REPLICA;
         }
         change.setIsr(proposal.isr());
         change.setReplicas(targetReplicas, List.of(), List.of());
+        partition.substitutes().forEach(substitute -> change.removeSubstitute(substitute.brokerId()));
         return partitions.getPolicy().findBestIsrMember(change) == NO_BROKER ? INELIGIBLE_REPLICA : NONE;
+    }
+
+    /** The leader has verified the durable copies for the ISR and the replicas of the same partition epoch. */
+    private ControllerError releaseReplicas(Proposal proposal, PartitionChange change) {
+        PartitionInfo partition = change.getPrevious();
+        List<Integer> released = partition.getReleasableReplicas();
+        if (released.isEmpty()) {
+            return INVALID_REQUEST;
+        }
+        PartitionInfo reported = change.getCurrent();
+        if (reported.isReleaseAwaitingRepair(proposal.partitionId(), state::findBroker)
+                || !reported.getReleasableReplicas().containsAll(released)) {
+            CodeProbes.recordHit("controller.release_refused");
+            return INELIGIBLE_REPLICA;
+        }
+        for (int brokerId : released) {
+            Substitute promoted = partition.findActiveSubstitute(brokerId);
+            if (promoted == null) {
+                CodeProbes.recordHit("controller.substitute_released");
+                change.removeSubstitute(brokerId);
+            } else {
+                CodeProbes.recordHit("controller.substitute_promoted");
+                change.promoteSubstitute(promoted);
+            }
+        }
+        return NONE;
     }
 }

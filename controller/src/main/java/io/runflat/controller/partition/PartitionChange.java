@@ -5,8 +5,11 @@ import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The next state of a partition while it is being decided. {@link #buildPartition} derives the epochs. */
 public final class PartitionChange {
@@ -15,6 +18,8 @@ public final class PartitionChange {
     private List<DirectoryId> directories;
     private List<Integer> targetReplicas;
     private List<Integer> addingReplicas;
+    private List<Substitute> substitutes;
+    private List<Integer> incompleteReplicas;
     private List<Integer> isr;
     private int leader;
     private int minInsyncReplicas;
@@ -29,6 +34,8 @@ public final class PartitionChange {
         this.directories = previous.directories();
         this.targetReplicas = previous.targetReplicas();
         this.addingReplicas = previous.addingReplicas();
+        this.substitutes = previous.substitutes();
+        this.incompleteReplicas = previous.incompleteReplicas();
         this.isr = previous.isr();
         this.leader = previous.leader();
         this.minInsyncReplicas = previous.minInsyncReplicas();
@@ -52,7 +59,7 @@ public final class PartitionChange {
 
     /** Returns the smaller of the replica counts before and after the current reassignment. */
     int getStableReplicaCount() {
-        int originalCount = replicas.size() - addingReplicas.size();
+        int originalCount = replicas.size() - substitutes.size() - addingReplicas.size();
         return targetReplicas.isEmpty() ? originalCount : Math.min(originalCount, targetReplicas.size());
     }
 
@@ -79,12 +86,78 @@ public final class PartitionChange {
         }
     }
 
-    /** Keeps the directory of each remaining replica. */
-    void setReplicas(List<Integer> newReplicas, List<Integer> newTargetReplicas, List<Integer> newAddingReplicas) {
-        directories = newReplicas.stream().map(this::getDirectoryId).toList();
-        replicas = List.copyOf(newReplicas);
+    /** Drops the substitutes of removed slots. A substitute that becomes an assigned replica gets a slot of its own. */
+    void setReplicas(List<Integer> assignedReplicas, List<Integer> newTargetReplicas, List<Integer> newAddingReplicas) {
         targetReplicas = List.copyOf(newTargetReplicas);
         addingReplicas = List.copyOf(newAddingReplicas);
+        setMembers(
+                assignedReplicas,
+                substitutes.stream()
+                        .filter(substitute -> assignedReplicas.contains(substitute.originalId())
+                                && !assignedReplicas.contains(substitute.brokerId()))
+                        .toList());
+    }
+
+    /** Adds the substitute, or changes its role. */
+    void putSubstitute(Substitute substitute) {
+        List<Substitute> changed = new ArrayList<>(substitutes);
+        changed.removeIf(other -> other.brokerId() == substitute.brokerId());
+        changed.add(substitute);
+        setMembers(getAssignedReplicas(), changed);
+    }
+
+    void removeSubstitute(int brokerId) {
+        setMembers(
+                getAssignedReplicas(),
+                substitutes.stream()
+                        .filter(other -> other.brokerId() != brokerId)
+                        .toList());
+    }
+
+    /** Drops the original of {@code promoted}, which takes over its index in every list and its other substitutes. */
+    void promoteSubstitute(Substitute promoted) {
+        UnaryOperator<Integer> rename = id -> id == promoted.originalId() ? promoted.brokerId() : id;
+        targetReplicas = targetReplicas.stream().map(rename).toList();
+        addingReplicas = addingReplicas.stream().map(rename).toList();
+        setMembers(
+                getAssignedReplicas().stream().map(rename).toList(),
+                substitutes.stream()
+                        .filter(other -> !other.equals(promoted))
+                        .map(other -> new Substitute(other.brokerId(), rename.apply(other.originalId()), other.role()))
+                        .toList());
+    }
+
+    private List<Integer> getAssignedReplicas() {
+        return replicas.subList(0, replicas.size() - substitutes.size());
+    }
+
+    /** Keeps the directory and the completeness of each remaining replica. */
+    private void setMembers(List<Integer> assignedReplicas, List<Substitute> newSubstitutes) {
+        List<Integer> newReplicas = Stream.concat(
+                        assignedReplicas.stream(), newSubstitutes.stream().map(Substitute::brokerId))
+                .toList();
+        directories = newReplicas.stream().map(this::getDirectoryId).toList();
+        incompleteReplicas =
+                incompleteReplicas.stream().filter(newReplicas::contains).toList();
+        replicas = newReplicas;
+        substitutes = List.copyOf(newSubstitutes);
+    }
+
+    boolean isComplete(int brokerId) {
+        return !incompleteReplicas.contains(brokerId);
+    }
+
+    void setComplete(int brokerId, boolean complete) {
+        if (complete != isComplete(brokerId)) {
+            incompleteReplicas = replicas.stream()
+                    .filter(id -> id == brokerId ? !complete : !isComplete(id))
+                    .toList();
+        }
+    }
+
+    /** Returns the partition as it is decided so far, with the previous partition epoch. */
+    PartitionInfo getCurrent() {
+        return createPartition(previous.partitionEpoch());
     }
 
     List<Integer> getTargetReplicas() {
@@ -147,8 +220,7 @@ public final class PartitionChange {
     }
 
     boolean hasChanges() {
-        return epochIncreaseRequired
-                || !createPartition(previous.partitionEpoch()).equals(previous);
+        return epochIncreaseRequired || !getCurrent().equals(previous);
     }
 
     PartitionInfo buildPartition() {
@@ -176,6 +248,8 @@ public final class PartitionChange {
                 handoverTarget,
                 recovering,
                 forcedElection ? leaderEpoch : previous.forcedElectionEpoch(),
-                addingReplicas);
+                addingReplicas,
+                substitutes,
+                incompleteReplicas);
     }
 }

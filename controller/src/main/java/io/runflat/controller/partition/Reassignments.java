@@ -45,7 +45,7 @@ public final class Reassignments {
             }
             targetReplicas = originalReplicas;
         } else {
-            TopicValidation.checkReplicas(state, targetReplicas, partition.replicas());
+            TopicValidation.checkReplicas(state, targetReplicas, partition.getAssignedReplicas());
         }
         if (!allowFactorChange && targetReplicas.size() != originalReplicas.size()) {
             throw new RefusalException(
@@ -57,13 +57,13 @@ public final class Reassignments {
     }
 
     public static List<Integer> getOriginalReplicas(PartitionInfo partition) {
-        return partition.replicas().stream()
+        return partition.getAssignedReplicas().stream()
                 .filter(id -> !partition.addingReplicas().contains(id))
                 .toList();
     }
 
     private static PartitionChange createChange(PartitionInfo partition, List<Integer> targetReplicas) {
-        List<Integer> replicas = new ArrayList<>(partition.replicas());
+        List<Integer> replicas = new ArrayList<>(partition.getAssignedReplicas());
         replicas.removeIf(id -> partition.getDirectoryId(id).equals(DirectoryId.NONE));
         PartitionChange change = new PartitionChange(partition);
         if (replicas.size() == targetReplicas.size() && replicas.containsAll(targetReplicas)) {

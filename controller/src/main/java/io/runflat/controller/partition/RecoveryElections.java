@@ -15,6 +15,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,15 +23,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Elects a leader for a partition that has no available ISR member, from the log positions that its replicas report.
  *
- * <p>A committed record is durable on k of the n replicas that were ever admitted. Any n - k + 1 intact answers thus
- * include one that holds it, and so does the highest of them. With fewer, only an operator can force an election. The
- * wait for the remaining answers covers a rollback too recent for the witness to show.
+ * <p>A committed record is durable on a member of k of the n slots that ever had one admitted. A slot is intact if all its
+ * admitted members answer intact. Any n - k + 1 intact slots thus include a replica that holds the record, and the highest
+ * position is not below it, even if that log is incomplete. With fewer, only an operator can force an election. The wait
+ * for the remaining answers covers a rollback too recent for the witness to show.
  */
 public final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
@@ -42,15 +45,18 @@ public final class RecoveryElections {
     private static final Comparator<Candidate> CANDIDATE_ORDER = Comparator.comparing(Candidate::position)
             .thenComparing(Candidate::intact)
             .thenComparingLong(Candidate::logStartOffset)
+            .thenComparing(Candidate::complete)
             .thenComparing(Candidate::condition, Comparator.reverseOrder());
 
-    private record Answer(long brokerEpoch, DirectoryId directoryId, LogPosition position, long logStartOffset) {}
+    private record Answer(
+            long brokerEpoch, DirectoryId directoryId, LogPosition position, long logStartOffset, boolean complete) {}
 
     private record Candidate(
             int brokerId,
             DirectoryId directoryId,
             LogPosition position,
             long logStartOffset,
+            boolean complete,
             boolean intact,
             ReplicaCondition condition) {}
 
@@ -95,7 +101,8 @@ public final class RecoveryElections {
                             request.brokerEpoch(),
                             answer.directoryId(),
                             answer.position(),
-                            Objects.requireNonNullElse(answer.logStartOffset(), 0L)));
+                            Objects.requireNonNullElse(answer.logStartOffset(), 0L),
+                            !Boolean.TRUE.equals(answer.incomplete())));
             if (advanceElection(answer.partitionId(), election, 0)) {
                 elections.remove(answer.partitionId());
             }
@@ -123,7 +130,7 @@ public final class RecoveryElections {
             return true;
         }
         List<Candidate> candidates = collectCandidates(partition, election);
-        if (countIntact(candidates) < getRequiredIntactCount(partition)) {
+        if (countIntactSlots(partition, candidates) < getRequiredIntactCount(partition)) {
             election.waitedMs = 0;
             return false;
         }
@@ -156,6 +163,7 @@ public final class RecoveryElections {
                             answer.directoryId(),
                             answer.position(),
                             answer.logStartOffset(),
+                            answer.complete(),
                             intact,
                             condition));
                 }
@@ -169,7 +177,7 @@ public final class RecoveryElections {
      * deleted it since it answered, and the election would record its directory as a durable copy.
      */
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
-        boolean hasQuorum = countIntact(candidates) >= getRequiredIntactCount(partition);
+        boolean hasQuorum = countIntactSlots(partition, candidates) >= getRequiredIntactCount(partition);
         return Collections.max(
                 candidates.stream()
                         .filter(candidate -> candidate.intact() || !hasQuorum)
@@ -177,8 +185,21 @@ public final class RecoveryElections {
                 CANDIDATE_ORDER);
     }
 
-    private static long countIntact(List<Candidate> candidates) {
-        return candidates.stream().filter(Candidate::intact).count();
+    private static long countIntactSlots(PartitionInfo partition, List<Candidate> candidates) {
+        List<Integer> intactIds = candidates.stream()
+                .filter(Candidate::intact)
+                .map(Candidate::brokerId)
+                .toList();
+        return groupAdmittedReplicasBySlot(partition).stream()
+                .filter(intactIds::containsAll)
+                .count();
+    }
+
+    private static Collection<List<Integer>> groupAdmittedReplicasBySlot(PartitionInfo partition) {
+        return partition.replicas().stream()
+                .filter(brokerId -> !partition.getDirectoryId(brokerId).equals(DirectoryId.NONE))
+                .collect(Collectors.groupingBy(partition::getSlot))
+                .values();
     }
 
     private static int countAdmittedReplicas(PartitionInfo partition) {
@@ -186,12 +207,13 @@ public final class RecoveryElections {
     }
 
     private static int getRequiredIntactCount(PartitionInfo partition) {
-        return Math.max(1, countAdmittedReplicas(partition) - partition.recoveryMinInsyncReplicas() + 1);
+        return Math.max(1, groupAdmittedReplicasBySlot(partition).size() - partition.recoveryMinInsyncReplicas() + 1);
     }
 
     private static PartitionChange createElection(PartitionInfo partition, Candidate winner) {
         PartitionChange change = new PartitionChange(partition);
         change.setDirectoryId(winner.brokerId(), winner.directoryId());
+        change.setComplete(winner.brokerId(), winner.complete());
         change.setIsr(List.of(winner.brokerId()));
         change.setLeader(winner.brokerId());
         return change;
@@ -213,8 +235,8 @@ public final class RecoveryElections {
             return new ElectLeadersRequest.Result(refusal, PartitionInfo.NO_BROKER, false, positions);
         }
         Candidate winner = chooseWinner(partition, candidates);
-        boolean mayLoseRecords = countIntact(candidates) < getRequiredIntactCount(partition);
-        String message = describeLoss(partition, winner, mayLoseRecords, countIntact(candidates));
+        boolean mayLoseRecords = countIntactSlots(partition, candidates) < getRequiredIntactCount(partition);
+        String message = describeLoss(partition, winner, mayLoseRecords, countIntactSlots(partition, candidates));
         if (!dryRun) {
             CodeProbes.recordHit("controller.forced_election");
             LOG.warn("Forced election of partition {}: {}", target.partitionId(), message);

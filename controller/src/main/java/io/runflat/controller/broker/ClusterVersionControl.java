@@ -1,0 +1,143 @@
+package io.runflat.controller.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.MetadataState;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the cluster version once every controller and registered broker supports the latest one.
+ *
+ * <p>A round connects to one node after the other and reads the negotiated protocol version. It ends at the first node
+ * that is older or unreachable. Registrations cannot carry this information, because a controller of version 1 drops the
+ * components that it does not know.
+ */
+public final class ClusterVersionControl {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterVersionControl.class);
+    private static final long ROUND_INTERVAL_MS = 1_000;
+    private static final long PROBE_TIMEOUT_MS = 5_000;
+
+    private record Node(int nodeId, Endpoint endpoint, String serviceName) {}
+
+    private record Incarnation(int brokerId, long epoch) {}
+
+    private final Map<Integer, Endpoint> otherVoters;
+    private final MetadataWriter writer;
+    private final MetadataState state;
+    private final Transport transport;
+    private final EventLoop loop;
+    private final Queue<Node> remainingNodes = new ArrayDeque<>();
+    private List<Incarnation> probedIncarnations = List.of();
+    private @Nullable Connection probe;
+    private long stepAgeMs;
+    private @Nullable Node lastBlockingNode;
+
+    public ClusterVersionControl(
+            Map<Integer, Endpoint> otherVoters, MetadataWriter writer, Transport transport, EventLoop loop) {
+        this.otherVoters = otherVoters;
+        this.writer = writer;
+        this.state = writer.getState();
+        this.transport = transport;
+        this.loop = loop;
+    }
+
+    public void advanceTime(long elapsedMs) {
+        stepAgeMs += elapsedMs;
+        if (probe != null && stepAgeMs >= PROBE_TIMEOUT_MS) {
+            abortRound();
+        } else if (probe == null
+                && stepAgeMs >= ROUND_INTERVAL_MS
+                && state.getClusterVersion() < ClusterVersion.LATEST) {
+            startRound();
+        }
+    }
+
+    public void close() {
+        stepAgeMs = 0;
+        if (probe != null) {
+            probe.close();
+            probe = null;
+        }
+    }
+
+    private void startRound() {
+        probedIncarnations = listIncarnations();
+        otherVoters.forEach(
+                (nodeId, endpoint) -> remainingNodes.add(new Node(nodeId, endpoint, ControllerServices.HEARTBEATS)));
+        for (BrokerInfo broker : state.getBrokers()) {
+            remainingNodes.add(new Node(broker.id(), broker.internalEndpoint(), ControllerServices.PROBES));
+        }
+        probeNextNode();
+    }
+
+    private void probeNextNode() {
+        close();
+        Node node = remainingNodes.peek();
+        if (node != null) {
+            probe = transport.connect(node.endpoint(), node.serviceName(), loop, new ProbeListener());
+        } else if (probedIncarnations.equals(listIncarnations())) {
+            CodeProbes.recordHit("controller.cluster_version_raised");
+            LOG.info("Raising the cluster version from {} to {}", state.getClusterVersion(), ClusterVersion.LATEST);
+            writer.writeRecord(new MetadataRecord.ClusterVersionChange(ClusterVersion.LATEST));
+        }
+    }
+
+    private void abortRound() {
+        close();
+        Node node = remainingNodes.element();
+        if (!node.equals(lastBlockingNode)) {
+            lastBlockingNode = node;
+            LOG.info(
+                    "The cluster version stays {}: node {} at {} is unreachable or does not support version {}",
+                    state.getClusterVersion(),
+                    node.nodeId(),
+                    node.endpoint(),
+                    ClusterVersion.LATEST);
+        }
+        remainingNodes.clear();
+    }
+
+    private List<Incarnation> listIncarnations() {
+        return state.getBrokers().stream()
+                .map(broker -> new Incarnation(broker.id(), broker.epoch()))
+                .toList();
+    }
+
+    private final class ProbeListener implements ConnectionListener {
+        @Override
+        public void onConnected() {
+            if (probe != null && probe.getProtocolVersion() >= ClusterVersion.LATEST) {
+                remainingNodes.remove();
+                probeNextNode();
+            } else {
+                abortRound();
+            }
+        }
+
+        @Override
+        public void onMessage(ByteBuf message) {
+            // The probe sends no request, and needs only the handshake.
+        }
+
+        @Override
+        public void onClosed(CloseCause cause) {
+            abortRound();
+        }
+    }
+}

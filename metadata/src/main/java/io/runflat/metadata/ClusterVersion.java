@@ -1,0 +1,16 @@
+package io.runflat.metadata;
+
+/**
+ * The levels of behavior that every node of a cluster supports. A node supports a cluster version if it speaks the
+ * internal protocol of the same number.
+ */
+public final class ClusterVersion {
+    public static final int INITIAL = 1;
+
+    /** Adds incomplete replicas, substitutes, and the records and enum constants that version 1 does not know. */
+    public static final int SLOTS = 2;
+
+    public static final int LATEST = SLOTS;
+
+    private ClusterVersion() {}
+}
