@@ -18,12 +18,21 @@ public interface ProducerHistory {
     /** The batch's sequences were appended before the last five batches, so its offset is not known. */
     long OLD_DUPLICATE = -5;
 
+    /** Some of the batch's sequences were appended in a batch with other boundaries. */
+    long OVERLAPPING_SEQUENCE = -6;
+
     /**
-     * Returns the base offset of the original if the batch is a duplicate, and otherwise one of the constants. An unknown
+     * Returns the base offset of the remembered batch with the same sequences, whatever its content, or a constant. An unknown
      * producer or a higher producer epoch is next in sequence only at sequence 0. Sequences wrap to 0 after {@link
      * Integer#MAX_VALUE}. Changes no state.
      */
     long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount);
+
+    /**
+     * Returns whether the remembered batch with the same sequences has the same bytes after its header. Also false if its
+     * checksum is not known.
+     */
+    boolean hasSameChecksum(ByteBuf source, int index);
 
     boolean containsProducer(long producerId);
 

@@ -3,16 +3,19 @@ package io.runflat.storage;
 import static io.runflat.storage.ProducerHistory.NEXT_IN_SEQUENCE;
 import static io.runflat.storage.ProducerHistory.OLD_DUPLICATE;
 import static io.runflat.storage.ProducerHistory.OUT_OF_ORDER_SEQUENCE;
+import static io.runflat.storage.ProducerHistory.OVERLAPPING_SEQUENCE;
 import static io.runflat.storage.ProducerHistory.STALE_PRODUCER_EPOCH;
 import static io.runflat.storage.ProducerHistory.UNKNOWN_PRODUCER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.storage.history.ProducerRows;
 import io.runflat.storage.history.ProducerTable;
 import org.junit.jupiter.api.Test;
 
 final class ProducerTableTest {
+    private static final int MAX_TIMESTAMP_INDEX = 35;
     private static final int PRODUCER_EPOCH_INDEX = 51;
 
     private final ProducerTable table = new ProducerTable();
@@ -27,7 +30,7 @@ final class ProducerTableTest {
         assertThat(classifyBatch(1, 4, 2, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
         assertThat(classifyBatch(1, 4, 0, 2)).isEqualTo(NEXT_IN_SEQUENCE);
         assertThat(classifyBatch(1, 3, 0, 2)).isEqualTo(100);
-        assertThat(classifyBatch(1, 3, 0, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+        assertThat(classifyBatch(1, 3, 0, 1)).isEqualTo(OVERLAPPING_SEQUENCE);
     }
 
     @Test
@@ -46,7 +49,7 @@ final class ProducerTableTest {
 
         assertThat(classifyBatch(1, 0, firstSequence, 2)).isEqualTo(OLD_DUPLICATE);
         assertThat(classifyBatch(1, 0, 0, 2)).isEqualTo(OLD_DUPLICATE);
-        assertThat(classifyBatch(1, 0, 0, 3)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
+        assertThat(classifyBatch(1, 0, 0, 3)).isEqualTo(OVERLAPPING_SEQUENCE);
         assertThat(classifyBatch(1, 0, firstSequence - 1, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
         assertThat(classifyBatch(1, 0, 13, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
         assertThat(classifyBatch(1, 0, -1, 1)).isEqualTo(OUT_OF_ORDER_SEQUENCE);
@@ -84,21 +87,88 @@ final class ProducerTableTest {
     }
 
     @Test
-    void encodingKeepsAgesAndTakes104BytesPerProducer() {
+    void version1EncodingKeepsAgesAndTakes104BytesPerProducer() {
         int producerCount = 300_000;
         for (int id = 0; id < producerCount; id++) {
             recordBatch(id, 0, 0, 1, id, id);
         }
         table.advanceCommittedOffset(producerCount);
         ByteBuf encoded = Unpooled.buffer();
-        table.encodeCommittedRows(encoded, producerCount);
+        table.captureCommittedRows(producerCount).encodeVersion1(encoded);
         assertThat(encoded.readableBytes()).isEqualTo(Integer.BYTES + 104 * producerCount);
 
-        table.decodeRows(encoded, -1_000_000);
+        table.replaceWith(new ProducerTable());
+        table.decodePiece(encoded, 1, -1_000_000);
         table.expireProducers(-1_000_010, producerCount);
 
         assertThat(classifyBatch(producerCount - 10, 0, 0, 1)).isEqualTo(producerCount - 10);
         assertThat(classifyBatch(producerCount - 11, 0, 1, 1)).isEqualTo(UNKNOWN_PRODUCER);
+    }
+
+    @Test
+    void checksumCoversTheRecordsAndRollsBackWithTruncation() {
+        for (int sequence = 0; sequence < 7; sequence++) {
+            table.recordBatch(createBatch(1, sequence, sequence), 0, 0);
+        }
+        table.truncateTo(5);
+
+        for (int sequence = 0; sequence < 5; sequence++) {
+            ByteBuf batch = createBatch(1, sequence, sequence);
+            assertThat(table.hasSameChecksum(batch.setLong(MAX_TIMESTAMP_INDEX, 99), 0))
+                    .isTrue();
+            assertThat(table.hasSameChecksum(batch.setByte(70, ~batch.getByte(70)), 0))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void capturedRowsIgnoreLaterChangesAndKeepChecksumsOnlyInVersion2() {
+        int producerCount = 2_500;
+        for (int id = 0; id < producerCount; id++) {
+            table.recordBatch(createBatch(id, 0, id), 0, 0);
+        }
+        table.advanceCommittedOffset(producerCount);
+        table.recordBatch(createBatch(7, 1, producerCount), 0, 0);
+        ProducerRows rows = table.captureCommittedRows(0);
+        assertThat(classifyBatch(7, 0, 1, 1)).isEqualTo(producerCount);
+        table.advanceCommittedOffset(producerCount + 1);
+        table.expireProducers(1, producerCount + 1);
+        table.recordBatch(createBatch(9_999, 0, producerCount + 1), 0, 0);
+
+        for (int version = 1; version <= 2; version++) {
+            ProducerTable decoded = new ProducerTable();
+            for (int pieceIndex = 0; pieceIndex < rows.getPieceCount(); pieceIndex++) {
+                ByteBuf piece = Unpooled.buffer(0, ProducerRows.MAX_PIECE_BYTES);
+                rows.encodePiece(pieceIndex, piece, version);
+                decoded.decodePiece(piece, version, 0);
+            }
+            assertThat(decoded.getProducerCount()).isEqualTo(producerCount);
+            for (int id = 0; id < producerCount; id++) {
+                assertThat(decoded.classifyBatch(createBatch(id, 0, id), 0)).isEqualTo(id);
+                assertThat(decoded.classifyBatch(id, (short) 0, 1, 1)).isEqualTo(NEXT_IN_SEQUENCE);
+                assertThat(decoded.hasSameChecksum(createBatch(id, 0, id), 0)).isEqualTo(version == 2);
+            }
+        }
+    }
+
+    @Test
+    void tableThatWasAheadOfItsLogRecordsOtherBatchesAtThoseOffsets() {
+        for (int sequence = 0; sequence < 4; sequence++) {
+            recordBatch(1, 0, sequence, 1, 10 + sequence, 0);
+        }
+        recordBatch(2, 0, 0, 1, 14, 0);
+        table.advanceCommittedOffset(15);
+
+        table.removeBatchesFrom(12);
+
+        assertThat(classifyBatch(1, 0, 1, 1)).isEqualTo(11);
+        assertThat(classifyBatch(1, 0, 2, 1)).isEqualTo(NEXT_IN_SEQUENCE);
+        recordBatch(2, 0, 0, 2, 12, 0);
+        assertThat(classifyBatch(2, 0, 0, 2)).isEqualTo(12);
+    }
+
+    private static ByteBuf createBatch(long producerId, int sequence, long offset) {
+        return new TestBatch(1, offset, 1, 100, 0, producerId, sequence).encodeBatch();
     }
 
     private void recordBatch(long producerId, int epoch, int baseSequence, int recordCount, long offset, long nowMs) {

@@ -1,0 +1,162 @@
+package io.runflat.storage.history;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The 128-byte rows of a {@link ProducerTable}, in copy-on-write pages, so that neither growth nor a snapshot copies the
+ * whole table. A row has a ring of five slots, each of which describes one batch.
+ */
+final class RowArray {
+    static final int RING_SIZE = 5;
+    static final int PAGE_ROW_COUNT = 1024;
+
+    /** The word indexes of a row. */
+    static final int PRODUCER_ID = 0;
+
+    static final int STATE = 1;
+    static final int APPEND_TIME = 2;
+    private static final int RING = 3;
+    private static final int CHECKSUMS = RING + 2 * RING_SIZE;
+    static final int ROW_WORDS = CHECKSUMS + (RING_SIZE + 1) / 2;
+
+    /** Format version 1 has no checksums. */
+    static final int VERSION_1_ROW_WORDS = CHECKSUMS;
+
+    /** Half of the sequence space, so that a sequence ahead of the next one never counts as an old one. */
+    private static final long MAX_RUN_LENGTH = 1 << 30;
+
+    private static final long[][] NO_PAGES = {};
+
+    /** The pages that a copy also refers to. */
+    private final BitSet sharedPages = new BitSet(0);
+
+    private long[][] pages = NO_PAGES;
+    private int rowCount;
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    /** Takes time in proportion to the page count. Later writes to either array do not affect the other. */
+    RowArray createCopy() {
+        RowArray copy = new RowArray();
+        copy.pages = pages.clone();
+        copy.rowCount = rowCount;
+        copy.sharedPages.set(0, pages.length);
+        sharedPages.set(0, pages.length);
+        return copy;
+    }
+
+    /** Returns the index of a new row of zeros. */
+    int addRow() {
+        int pageIndex = rowCount / PAGE_ROW_COUNT;
+        int usedRowCount = rowCount % PAGE_ROW_COUNT;
+        if (pageIndex == pages.length) {
+            pages = Arrays.copyOf(pages, pageIndex + 1);
+            pages[pageIndex] = new long[ROW_WORDS];
+        } else if (pages[pageIndex].length == usedRowCount * ROW_WORDS) {
+            int capacity = Math.min(PAGE_ROW_COUNT, usedRowCount + usedRowCount / 2 + 1);
+            pages[pageIndex] = Arrays.copyOf(pages[pageIndex], capacity * ROW_WORDS);
+        }
+        Arrays.fill(getWritablePage(rowCount), locateRow(rowCount), locateRow(rowCount) + ROW_WORDS, 0);
+        return rowCount++;
+    }
+
+    /** Moves the last row to {@code row}. */
+    void removeRow(int row) {
+        rowCount--;
+        System.arraycopy(
+                pages[rowCount / PAGE_ROW_COUNT], locateRow(rowCount), getWritablePage(row), locateRow(row), ROW_WORDS);
+        if (rowCount % PAGE_ROW_COUNT == 0) {
+            pages = Arrays.copyOf(pages, rowCount / PAGE_ROW_COUNT);
+        }
+    }
+
+    long getWord(int row, int wordIndex) {
+        return pages[row / PAGE_ROW_COUNT][locateRow(row) + wordIndex];
+    }
+
+    void setWord(int row, int wordIndex, long value) {
+        getWritablePage(row)[locateRow(row) + wordIndex] = value;
+    }
+
+    /** Returns how many sequences before the next one were appended without a gap. */
+    long getRunLength(int row) {
+        return getWord(row, STATE) >>> 32;
+    }
+
+    short getEpoch(int row) {
+        return (short) (getWord(row, STATE) >> 16);
+    }
+
+    int getBatchCount(int row) {
+        return (int) (getWord(row, STATE) >> 8) & 0xFF;
+    }
+
+    int getNewestSlot(int row) {
+        return (int) getWord(row, STATE) & 0xFF;
+    }
+
+    /** Returns the slot of the batch that is {@code age} batches older than the newest. */
+    int locateSlot(int row, int age) {
+        return (getNewestSlot(row) + RING_SIZE - age) % RING_SIZE;
+    }
+
+    void setState(int row, long runLength, short epoch, int batchCount, int newestSlot) {
+        long lowWord = (Short.toUnsignedLong(epoch) << 16) | ((long) batchCount << 8) | newestSlot;
+        setWord(row, STATE, (Math.clamp(runLength, 0, MAX_RUN_LENGTH) << 32) | lowWord);
+    }
+
+    long getBaseOffset(int row, int slot) {
+        return getWord(row, RING + 2 * slot);
+    }
+
+    int getBaseSequence(int row, int slot) {
+        return (int) (getWord(row, RING + 2 * slot + 1) >> Integer.SIZE);
+    }
+
+    int getRecordCount(int row, int slot) {
+        return (int) getWord(row, RING + 2 * slot + 1);
+    }
+
+    int getChecksum(int row, int slot) {
+        return (int) (getWord(row, CHECKSUMS + slot / 2) >> (slot % 2 * Integer.SIZE));
+    }
+
+    int getNextSequence(int row) {
+        int slot = getNewestSlot(row);
+        return (getBaseSequence(row, slot) + getRecordCount(row, slot)) & Integer.MAX_VALUE;
+    }
+
+    BatchSequence getBatch(int row, int slot) {
+        return new BatchSequence(
+                getBaseOffset(row, slot),
+                getWord(row, PRODUCER_ID),
+                getEpoch(row),
+                getBaseSequence(row, slot),
+                getRecordCount(row, slot));
+    }
+
+    void setBatch(int row, int slot, long baseOffset, int baseSequence, int recordCount, int checksum) {
+        long[] page = getWritablePage(row);
+        int start = locateRow(row);
+        page[start + RING + 2 * slot] = baseOffset;
+        page[start + RING + 2 * slot + 1] = ((long) baseSequence << Integer.SIZE) | Integer.toUnsignedLong(recordCount);
+        page[start + CHECKSUMS + slot / 2] ^=
+                Integer.toUnsignedLong(getChecksum(row, slot) ^ checksum) << (slot % 2 * Integer.SIZE);
+    }
+
+    private long[] getWritablePage(int row) {
+        int pageIndex = row / PAGE_ROW_COUNT;
+        if (sharedPages.get(pageIndex)) {
+            sharedPages.clear(pageIndex);
+            pages[pageIndex] = pages[pageIndex].clone();
+        }
+        return pages[pageIndex];
+    }
+
+    private static int locateRow(int row) {
+        return row % PAGE_ROW_COUNT * ROW_WORDS;
+    }
+}
