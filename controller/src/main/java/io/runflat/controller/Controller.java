@@ -64,8 +64,8 @@ public final class Controller {
         this.log = log;
         this.random = random;
         this.onFatalError = onFatalError;
-        this.status = new ControllerStatus(ControllerStatus.Role.STANDBY, 0, config.clusterId(), 0, 0, null);
-        this.heartbeats = new HeartbeatService(this::handleHeartbeat, this::handleHeartbeatDisconnect);
+        this.status = new ControllerStatus(ControllerStatus.Role.STANDBY, 0, config.clusterId(), 0, 0, null, null);
+        this.heartbeats = new HeartbeatService(this::answerHeartbeat, this::handleHeartbeatDisconnect);
         this.requests = new RequestService(loop, feed, this::handleRequest);
     }
 
@@ -100,6 +100,12 @@ public final class Controller {
             requests.close();
             log.close();
         }
+    }
+
+    private ControllerStatus answerHeartbeat(Heartbeat heartbeat) {
+        return handleHeartbeat(heartbeat)
+                .addClockReading(
+                        new ControllerStatus.ClockReading(loop.getClock().getWallClockMs(), heartbeat.sendTimeNanos()));
     }
 
     private ControllerStatus handleHeartbeat(Heartbeat heartbeat) {
@@ -190,7 +196,7 @@ public final class Controller {
             role = ControllerStatus.Role.OUTDATED;
         }
         boolean roleChanged = role != status.role();
-        status = new ControllerStatus(role, term, config.clusterId(), formationId, committed.getVersion(), null);
+        status = new ControllerStatus(role, term, config.clusterId(), formationId, committed.getVersion(), null, null);
         if (roleChanged) {
             heartbeats.broadcastStatus(status);
         }

@@ -1,8 +1,8 @@
 package io.runflat.groups;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
-import io.runflat.common.ExpirationClock;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.GroupLogReplayer.Progress;
 import io.runflat.groups.log.LogEntry.StoredOffset;
@@ -45,21 +45,27 @@ final class GroupCoordinator {
     private final RandomGenerator random;
     private final GroupLogReplayer replayer;
     private final LogWriter writer;
-    private final ExpirationClock expirationClock;
+    private final ClusterClock clock;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
     private boolean refreshScheduled;
     private int lossReportedEpoch = -1;
     private int replayedForcedElectionEpoch = -1;
 
-    GroupCoordinator(GroupConfig config, GroupMemory memory, Shard shard, Partition partition, RandomGenerator random) {
+    GroupCoordinator(
+            GroupConfig config,
+            GroupMemory memory,
+            Shard shard,
+            Partition partition,
+            ClusterClock clock,
+            RandomGenerator random) {
         this.config = config;
         this.memory = memory;
         this.shard = shard;
         this.loop = shard.getLoop();
         this.partition = partition;
         this.random = random;
-        this.expirationClock = new ExpirationClock(loop.getClock());
+        this.clock = clock;
         this.storeMemory = memory.reserveBytes(0);
         this.replayer = new GroupLogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
@@ -209,15 +215,15 @@ final class GroupCoordinator {
                 "Coordinating offsets topic partition {} in leader epoch {}",
                 partition.getId().index(),
                 leaderEpoch);
-        LiveGroups groups = new LiveGroups(config, memory, loop, random, replayer, writer);
+        LiveGroups groups = new LiveGroups(config, memory, loop, clock, random, replayer, writer);
         return new Leadership(
                 leaderEpoch,
                 groups,
-                new OffsetManager(config, memory, shard, replayer, writer, groups),
+                new OffsetManager(config, memory, shard, clock, replayer, writer, groups),
                 new LogTrimmer(partition, loop, config, replayer, writer, this::refreshState),
                 loop.schedulePeriodic(
                         config.retentionCheckIntervalMs(),
-                        () -> serveRequest(leader -> leader.offsets().expireOffsets(expirationClock), _ -> {})));
+                        () -> serveRequest(leader -> leader.offsets().expireOffsets(), _ -> {})));
     }
 
     private void scheduleRefresh(long delayMs) {

@@ -1,5 +1,6 @@
 package io.runflat.groups;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.model.CommitRequest;
@@ -54,6 +55,7 @@ public final class GroupCoordinators {
             TopicDefaults topicDefaults,
             Shards shards,
             ControllerChannel controller,
+            ClusterClock clock,
             RandomGenerator random) {
         GroupCoordinators result = new GroupCoordinators(
                 shards,
@@ -61,7 +63,7 @@ public final class GroupCoordinators {
                 new GroupMemory(config.memoryBytes()));
         for (Shard shard : shards.getShards()) {
             ShardCoordinators coordinators =
-                    new ShardCoordinators(config, result.memory, shard, new SplittableRandom(random.nextLong()));
+                    new ShardCoordinators(config, result.memory, shard, clock, new SplittableRandom(random.nextLong()));
             result.coordinatorsByShard.add(coordinators);
             shard.getLoop().execute(coordinators::start);
         }

@@ -1,5 +1,6 @@
 package io.runflat.groups;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.GroupStore;
@@ -46,11 +47,12 @@ final class LiveGroups {
             GroupConfig config,
             GroupMemory memory,
             EventLoop loop,
+            ClusterClock clock,
             RandomGenerator random,
             GroupLogReplayer replayer,
             LogWriter writer) {
         this.replayer = replayer;
-        this.context = new GroupContext(config, memory, loop, random, writer, this::removeGroup);
+        this.context = new GroupContext(config, memory, loop, clock, random, writer, this::removeGroup);
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             if (!stored.getMembership().members().isEmpty()) {
                 groups.put(stored.getId(), new Group(stored.getMembership(), context));

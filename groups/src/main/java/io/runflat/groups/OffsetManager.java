@@ -1,8 +1,8 @@
 package io.runflat.groups;
 
 import io.netty.buffer.ByteBufUtil;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
-import io.runflat.common.ExpirationClock;
 import io.runflat.common.PartitionId;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.LogEntry.Expiration;
@@ -43,6 +43,7 @@ final class OffsetManager {
     private final GroupConfig config;
     private final GroupMemory memory;
     private final Shard shard;
+    private final ClusterClock clock;
     private final GroupLogReplayer replayer;
     private final LogWriter writer;
     private final LiveGroups liveGroups;
@@ -51,12 +52,14 @@ final class OffsetManager {
             GroupConfig config,
             GroupMemory memory,
             Shard shard,
+            ClusterClock clock,
             GroupLogReplayer replayer,
             LogWriter writer,
             LiveGroups liveGroups) {
         this.config = config;
         this.memory = memory;
         this.shard = shard;
+        this.clock = clock;
         this.replayer = replayer;
         this.writer = writer;
         this.liveGroups = liveGroups;
@@ -68,7 +71,7 @@ final class OffsetManager {
             callback.accept(ItemErrors.createUniform(admission));
             return;
         }
-        long nowMs = shard.getLoop().getClock().getWallClockMs();
+        long nowMs = clock.estimateWriteTimeMs();
         Map<PartitionId, GroupError> refused = new HashMap<>();
         List<StoredOffset> accepted = new ArrayList<>();
         request.offsets().forEach((partitionId, offset) -> {
@@ -136,8 +139,8 @@ final class OffsetManager {
     }
 
     /** Removes expired offsets, the offsets of deleted topics, and groups that have nothing left. */
-    void expireOffsets(ExpirationClock clock) {
-        clock.updateTime();
+    void expireOffsets() {
+        Map<Long, Long> cutoffsByRetentionMs = new HashMap<>();
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             Group group = liveGroups.findGroup(stored.getId());
             if (group != null && group.getState() != GroupState.STABLE) {
@@ -146,7 +149,7 @@ final class OffsetManager {
             Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
             long emptySinceMs = group == null ? stored.getMembership().timestampMs() : 0;
             List<ExpiredOffset> expired = stored.getOffsets().stream()
-                    .filter(offset -> isExpired(offset, subscribed, emptySinceMs, clock))
+                    .filter(offset -> isExpired(offset, subscribed, emptySinceMs, cutoffsByRetentionMs))
                     .limit(MAX_EXPIRED_OFFSETS_PER_GROUP)
                     .map(offset -> new ExpiredOffset(offset.partitionId(), offset.commitTimestampMs()))
                     .toList();
@@ -159,14 +162,17 @@ final class OffsetManager {
     }
 
     private boolean isExpired(
-            StoredOffset offset, Predicate<String> subscribed, long emptySinceMs, ExpirationClock clock) {
+            StoredOffset offset,
+            Predicate<String> subscribed,
+            long emptySinceMs,
+            Map<Long, Long> cutoffsByRetentionMs) {
         TopicInfo topic = shard.getImage().topics().get(offset.partitionId().topicId());
         if (topic == null) {
             return true;
         }
         long retentionMs = offset.retentionMs() < 0 ? config.offsetsRetentionMs() : offset.retentionMs();
-        long unusedMs = clock.getTimeMs(retentionMs) - Math.max(offset.commitTimestampMs(), emptySinceMs);
-        return unusedMs >= retentionMs && !subscribed.test(topic.name());
+        long cutoffMs = cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs);
+        return Math.max(offset.commitTimestampMs(), emptySinceMs) <= cutoffMs && !subscribed.test(topic.name());
     }
 
     private GroupError admitCommit(CommitRequest request) {

@@ -1,5 +1,6 @@
 package io.runflat.groups;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
@@ -22,12 +23,14 @@ final class ShardCoordinators {
     private final GroupConfig config;
     private final GroupMemory memory;
     private final Shard shard;
+    private final ClusterClock clock;
     private final RandomGenerator random;
 
-    ShardCoordinators(GroupConfig config, GroupMemory memory, Shard shard, RandomGenerator random) {
+    ShardCoordinators(GroupConfig config, GroupMemory memory, Shard shard, ClusterClock clock, RandomGenerator random) {
         this.config = config;
         this.memory = memory;
         this.shard = shard;
+        this.clock = clock;
         this.random = random;
     }
 
@@ -60,7 +63,7 @@ final class ShardCoordinators {
 
     private void addReplica(Partition partition) {
         if (partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            GroupCoordinator coordinator = new GroupCoordinator(config, memory, shard, partition, random);
+            GroupCoordinator coordinator = new GroupCoordinator(config, memory, shard, partition, clock, random);
             coordinators.put(partition.getId(), coordinator);
             coordinator.start(() -> coordinators.remove(partition.getId(), coordinator));
         }

@@ -26,6 +26,7 @@ import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.Shards;
+import io.runflat.testkit.ControllerClocks;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import java.nio.ByteBuffer;
@@ -96,7 +97,12 @@ public final class GroupCluster {
         FakeShard shard = new FakeShard(loop, replica, this::createImage);
         shards.add(shard);
         brokers.add(GroupCoordinators.start(
-                CONFIG, TopicDefaults.STANDARD, shard, new FakeController(), scheduler.createRandom()));
+                CONFIG,
+                TopicDefaults.STANDARD,
+                shard,
+                new FakeController(),
+                new ControllerClocks().startClusterClock(processes.getLast()),
+                scheduler.createRandom()));
         return brokerId;
     }
 

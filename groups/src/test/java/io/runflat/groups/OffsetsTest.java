@@ -143,6 +143,17 @@ class OffsetsTest {
     }
 
     @Test
+    void commitUnderAClockThatIsBehindStaysForTheRetentionTime() {
+        cluster.processes.get(0).shiftWallClock(-1_000 * RETENTION_MS);
+        cluster.commitOffset(ORDERS_0, 5);
+        cluster.moveCoordinator(1);
+        cluster.runForMs(RETENTION_MS - CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
+        cluster.runForMs(3 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
+    @Test
     void retainsSubscribedOffsetsUntilGroupHasBeenEmptyForRetentionTime() {
         completeRebalance(member);
         member.commitOffset(ORDERS_0, 5);

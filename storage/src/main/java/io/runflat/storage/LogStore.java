@@ -1,5 +1,6 @@
 package io.runflat.storage;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ public interface LogStore {
 
     /** Frees the log's memory and, within seconds, its files. Its pending lookups fail. */
     void deleteLog(PartitionLog log);
+
+    /** Enables retention by time. Thread-safe. */
+    void setClusterClock(ClusterClock clock);
 
     /** Returns whether {@code sizeBytes} may be appended now: memory is available and the disk is not full or failed. */
     boolean hasCapacity(int sizeBytes);

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Retention by time with wrong clocks of producers and of the broker. */
+/** Retention by time with wrong clocks of producers, the broker and the controllers. */
 final class RetentionClockTest {
     private static final long RETENTION_MS = 100_000;
     private static final long YEAR_MS = 365 * 86_400_000L;
@@ -31,9 +32,41 @@ final class RetentionClockTest {
     }
 
     @Test
-    void copiedBatchExpiresByItsTimestamp() {
-        commitBatch(storage.process.getWallClockMs() - RETENTION_MS / 2);
+    void oldTimestampAfterACurrentOneStaysForTheRetentionTime() {
+        commitBatch(storage.process.getWallClockMs());
+        storage.scheduler.runForMs(RETENTION_MS * 9 / 10);
+        commitBatch(storage.process.getWallClockMs() - RETENTION_MS * 9 / 10);
+        assertExpiresAfter(RETENTION_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {YEAR_MS, -YEAR_MS})
+    void oneWrongControllerClockChangesNothing(long errorMs) {
+        storage.controllerClocks.setErrorsMs(errorMs, 0, 0);
+        commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        storage.controllerClocks.setErrorsMs(-errorMs, 0, 0);
         assertExpiresAfter(RETENTION_MS / 2);
+    }
+
+    @Test
+    void stepOfAllClocksDeletesNothingEarly() {
+        commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        storage.process.shiftWallClock(YEAR_MS);
+        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
+        assertExpiresAfter(RETENTION_MS / 2);
+    }
+
+    @Test
+    void nothingExpiresWithoutAQuorumOfClocks() {
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        storage.controllerClocks.setErrorsMs(0);
+        storage.scheduler.runForMs(3 * RETENTION_MS);
+        assertThat(log.getStartOffset()).isZero();
+        storage.controllerClocks.setErrorsMs(0, 0);
+        assertExpiresAfter(1);
     }
 
     @ParameterizedTest
@@ -56,14 +89,16 @@ final class RetentionClockTest {
         assertExpiresAfter(RETENTION_MS / 2);
     }
 
-    @Test
-    void restartWithAClockThatIsAheadDeletesNothingEarly() {
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "-1, 0", "-1, 1"})
+    void wrongClockAcrossARestartDeletesNothingEarly(int errorYearsBefore, int errorYearsAfter) {
+        storage.process.shiftWallClock(errorYearsBefore * YEAR_MS);
         storage.appendCommittedBatches(log, 1, 5_000);
         storage.scheduler.runForMs(TOLERANCE_MS);
         // A checkpoint must list the segment, or recovery rebuilds it from the WAL.
         storage.appendCommittedBatches(storage.createLog(1), 200, 2_000);
         storage.closeDirectory();
-        storage.wallClockErrorMs = YEAR_MS;
+        storage.wallClockErrorMs = errorYearsAfter * YEAR_MS;
         log = storage.startDirectory().findLog(0);
         storage.getStore(1).deleteLog(storage.findLog(1));
         setRetentionMs(RETENTION_MS);
@@ -102,14 +137,14 @@ final class RetentionClockTest {
 
     private void commitBatch(long timestampMs) {
         TestBatch.createNext(log, 100, timestampMs).appendTo(log);
-        log.advanceCommittedOffset(1);
+        log.advanceCommittedOffset(log.getEndOffset());
     }
 
     private void assertExpiresAfter(long durationMs) {
         storage.scheduler.runForMs(durationMs - 1);
         assertThat(log.getStartOffset()).isZero();
         storage.scheduler.runForMs(TOLERANCE_MS);
-        assertThat(log.getStartOffset()).isEqualTo(1);
+        assertThat(log.getStartOffset()).isEqualTo(log.getEndOffset());
         assertThat(storage.listFiles(".log")).isEmpty();
     }
 }

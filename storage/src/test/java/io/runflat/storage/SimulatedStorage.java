@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
@@ -12,6 +13,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.directory.DataDirectories;
+import io.runflat.testkit.ControllerClocks;
 import io.runflat.testkit.SimulatedEventLoop;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
@@ -30,9 +32,11 @@ final class SimulatedStorage {
 
     final SimulationScheduler scheduler;
     final SimulatedFileSystem fileSystem;
+    final ControllerClocks controllerClocks = new ControllerClocks();
     StorageConfig config = StorageConfig.createTiny();
     int shardCount = 2;
     long wallClockErrorMs;
+    ClusterClock clusterClock;
     SimulatedProcess process;
     SimulatedEventLoop walLoop;
     SimulatedEventLoop backgroundLoop;
@@ -50,6 +54,7 @@ final class SimulatedStorage {
 
     CompletableFuture<DataDirectory> beginOpen(FileSystem openedFileSystem) {
         process = scheduler.createProcess("broker");
+        clusterClock = controllerClocks.startClusterClock(process);
         process.shiftWallClock(wallClockErrorMs);
         walLoop = process.createIoLoop("wal");
         backgroundLoop = process.createIoLoop("background");
@@ -64,6 +69,9 @@ final class SimulatedStorage {
 
     void openDirectory() {
         directory = scheduler.runUntilComplete(beginOpen(fileSystem));
+        for (int index = 0; index < shardCount; index++) {
+            directory.getLogStore(index).setClusterClock(clusterClock);
+        }
     }
 
     SimulatedStorage startDirectory() {

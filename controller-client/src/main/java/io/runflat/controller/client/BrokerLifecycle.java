@@ -3,6 +3,7 @@ package io.runflat.controller.client;
 import static io.runflat.controller.protocol.RegisterBrokerRequest.NO_EPOCH;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
@@ -24,6 +25,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,7 @@ public final class BrokerLifecycle {
     private final Consumer<String> onFatalError;
     private final CommittedMetadata metadata = new CommittedMetadata();
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
+    private final ClusterClock clusterClock;
     private final BrokerDirectories directories;
     private final ControllerVerifier verifier;
     private final ControllerClient client;
@@ -78,6 +81,7 @@ public final class BrokerLifecycle {
         this.loop = controlLoop;
         this.transport = transport;
         this.onFatalError = onFatalError;
+        this.clusterClock = new ClusterClock(loop.getClock(), controllers.size() == 1 ? 2 : 3);
         this.directories = new BrokerDirectories(dataDirectories, loop);
         this.verifier = new ControllerVerifier(identity.clusterId(), directories, loop.getClock(), this::handleRefusal);
         this.client = new ControllerClient(controllers, loop, transport, new Member());
@@ -90,6 +94,10 @@ public final class BrokerLifecycle {
     /** Requests wait until {@link #start} has found the active controller. */
     public ControllerChannel getChannel() {
         return client;
+    }
+
+    public ClusterClock getClusterClock() {
+        return clusterClock;
     }
 
     /** The result completes once the listeners have applied an image in which this incarnation is unfenced. */
@@ -216,6 +224,14 @@ public final class BrokerLifecycle {
                     getKnownVersion(),
                     status,
                     loop.getClock().getMonotonicNanos());
+        }
+
+        @Override
+        public void onControllerStatus(int nodeId, @Nullable ControllerStatus status) {
+            ControllerStatus.ClockReading reading = status == null ? null : status.clockReading();
+            if (reading != null) {
+                clusterClock.addReading("controller-" + nodeId, reading.wallClockMs(), reading.requestTimeNanos());
+            }
         }
 
         @Override

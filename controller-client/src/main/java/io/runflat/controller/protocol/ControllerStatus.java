@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formationId 0 before the cluster has formed
  * @param lease present in the active controller's response to a broker's heartbeat
+ * @param clockReading present in every response to a heartbeat, from protocol version 2
  */
 public record ControllerStatus(
         Role role,
@@ -15,7 +16,8 @@ public record ControllerStatus(
         String clusterId,
         long formationId,
         long metadataVersion,
-        @Nullable Lease lease) {
+        @Nullable Lease lease,
+        @Nullable ClockReading clockReading) {
     public static final MessageCodec<ControllerStatus> CODEC = MessageCodec.create(ControllerStatus.class);
 
     public enum Role {
@@ -31,7 +33,14 @@ public record ControllerStatus(
      */
     public record Lease(long expiryNanos, long requiredVersion) {}
 
+    /** The controller's wall clock when it answered the heartbeat with that {@link Heartbeat#sendTimeNanos}. */
+    public record ClockReading(long wallClockMs, long requestTimeNanos) {}
+
     public ControllerStatus addLease(Lease newLease) {
-        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, newLease);
+        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, newLease, clockReading);
+    }
+
+    public ControllerStatus addClockReading(ClockReading reading) {
+        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, lease, reading);
     }
 }

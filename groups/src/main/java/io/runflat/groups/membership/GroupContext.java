@@ -1,5 +1,6 @@
 package io.runflat.groups.membership;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.model.GroupConfig;
@@ -16,6 +17,7 @@ public record GroupContext(
         GroupConfig config,
         GroupMemory memory,
         EventLoop loop,
+        ClusterClock clock,
         RandomGenerator random,
         LogWriter writer,
         Consumer<Group> onUnused) {}

@@ -201,7 +201,7 @@ final class Rebalancer {
     void writeMembership(Consumer<GroupError> callback) {
         List<StoredMember> stored =
                 members.getAll().stream().map(Member::toStoredMember).toList();
-        long nowMs = context.loop().getClock().getWallClockMs();
+        long nowMs = context.clock().estimateWriteTimeMs();
         Membership membership =
                 new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, nowMs);
         long heapBytes = HeapEstimates.estimateMembership(membership);

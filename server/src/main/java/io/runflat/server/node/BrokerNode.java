@@ -45,7 +45,17 @@ public final class BrokerNode {
                 environment.transport(),
                 controllerChannel);
         groupCoordinators = GroupCoordinators.start(
-                config.groups(), config.topicDefaults(), replicaManager, controllerChannel, random);
+                config.groups(),
+                config.topicDefaults(),
+                replicaManager,
+                controllerChannel,
+                lifecycle.getClusterClock(),
+                random);
+        for (DataDirectory directory : directories) {
+            for (int index = 0; index < environment.shardLoops().size(); index++) {
+                directory.getLogStore(index).setClusterClock(lifecycle.getClusterClock());
+            }
+        }
     }
 
     /** Recovers the data directories in parallel. Fails with an {@link IOException} only if none of them opens. */

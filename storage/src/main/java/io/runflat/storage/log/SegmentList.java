@@ -3,7 +3,6 @@ package io.runflat.storage.log;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.ExpirationClock;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.segment.Segment;
@@ -57,7 +56,7 @@ final class SegmentList {
         }
         Segment last = segments.getLast();
         boolean hasSpace = batchSizeBytes <= config.segmentBytes() - last.batchBytes();
-        return hasSpace && wallClockMs - last.createdMs() < config.segmentMs() ? last : null;
+        return hasSpace && Math.abs(wallClockMs - last.createdMs()) < config.segmentMs() ? last : null;
     }
 
     /** Adds {@code segment}, or replaces its earlier description. */
@@ -85,26 +84,25 @@ final class SegmentList {
         return removed;
     }
 
+    /** Records that all batches of the segments were committed by {@code timeMs}. */
+    void limitWriteTimes(long timeMs) {
+        segments.replaceAll(segment -> segment.writeTimeMs() > timeMs ? segment.withWriteTimeMs(timeMs) : segment);
+    }
+
     /** Returns the end of the segments that retention deletes, or 0. */
-    long findExpiredEnd(LogConfig config, long logSizeBytes, ExpirationClock clock) {
+    long findExpiredEnd(LogConfig config, long logSizeBytes, RetentionTimes times) {
         long endOffset = 0;
         long remainingBytes = logSizeBytes;
         for (Segment segment : segments) {
             remainingBytes -= segment.batchBytes();
             boolean exceedsSize =
                     config.retentionBytes() != LogConfig.UNLIMITED && remainingBytes >= config.retentionBytes();
-            if (!exceedsSize && !isExpired(config.retentionMs(), segment, clock)) {
+            if (!exceedsSize && !times.isExpired(segment, config.retentionMs())) {
                 break;
             }
             endOffset = segment.endOffset();
         }
         return endOffset;
-    }
-
-    private static boolean isExpired(long retentionMs, Segment segment, ExpirationClock clock) {
-        return retentionMs != LogConfig.UNLIMITED
-                && clock.getTimeMs(retentionMs) - segment.getRetentionTimeMs(retentionMs, clock.getWallClockMs())
-                        > retentionMs;
     }
 
     void encodeSegments(ByteBuf output) {

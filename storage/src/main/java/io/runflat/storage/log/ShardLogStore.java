@@ -2,10 +2,10 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
-import io.runflat.common.ExpirationClock;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
@@ -40,12 +40,14 @@ public final class ShardLogStore implements LogStore {
 
     private final DirectoryStatus status;
     private final ColdReadPacer coldReadPacer;
-    private final ExpirationClock expirationClock;
     private final ProducerExpirer producerExpirer;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
 
     /** Segments whose removal is not yet durable, in WAL order. */
     private final Queue<List<Segment>> pendingDeletions = new ArrayDeque<>();
+
+    /** Never has a quorum until {@link #setClusterClock} replaces it. */
+    private volatile ClusterClock clusterClock;
 
     private long tickTimeMs;
     private long lastRetentionMs;
@@ -69,13 +71,7 @@ public final class ShardLogStore implements LogStore {
                 config.memory().getColdCacheBytes() / memory.getBudget().getShardCount());
         this.tickTimeMs = loop.getClock().getMonotonicMs();
         this.lastRetentionMs = tickTimeMs;
-        this.expirationClock = new ExpirationClock(
-                loop.getClock(),
-                recoveredLogs.stream()
-                        .flatMap(state -> state.getSegments().stream())
-                        .mapToLong(Segment::modifiedMs)
-                        .max()
-                        .orElse(Long.MAX_VALUE));
+        this.clusterClock = new ClusterClock(loop.getClock(), Integer.MAX_VALUE);
         this.producerExpirer = new ProducerExpirer(config, services.producerCount(), tickTimeMs);
         this.backlogBytes = memory.getFlushableBytes();
         this.scrubber = new Scrubber(this, logs.values());
@@ -108,6 +104,11 @@ public final class ShardLogStore implements LogStore {
         if (log instanceof WalBackedLog owned && logs.remove(owned.getPartitionId(), owned) && !owned.isClosed()) {
             owned.deleteData();
         }
+    }
+
+    @Override
+    public void setClusterClock(ClusterClock clock) {
+        clusterClock = clock;
     }
 
     @Override
@@ -244,9 +245,9 @@ public final class ShardLogStore implements LogStore {
     }
 
     private void applyRetention() {
-        expirationClock.updateTime();
+        RetentionTimes times = new RetentionTimes(clusterClock);
         for (WalBackedLog log : logs.values()) {
-            log.applyRetention(expirationClock);
+            log.applyRetention(times);
             flusher.flushIfOld(log, tickTimeMs);
         }
         long walStallMs = TimeUnit.NANOSECONDS.toMillis(

@@ -5,7 +5,7 @@ import static io.runflat.common.Checks.checkState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
-import io.runflat.common.ExpirationClock;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -43,6 +43,11 @@ final class WalBackedLog implements PartitionLog {
 
     /** Changes when all data is discarded, which voids the I/O in flight. */
     private int generation;
+
+    /** The committed offset at the last retention check. Everything below it was committed by {@link #lastCommitTimeMs}. */
+    private long stampedOffset = -1;
+
+    private long lastCommitTimeMs = ClusterClock.UNKNOWN_TIME_MS;
 
     WalBackedLog(ShardLogStore store, LogState state) {
         this.store = store;
@@ -298,9 +303,16 @@ final class WalBackedLog implements PartitionLog {
         return state.createImage(store.getTickTimeMs());
     }
 
-    void applyRetention(ExpirationClock clock) {
+    /** A flush leaves the segment's write time unknown, and this check lowers it to the time of the last commit. */
+    void applyRetention(RetentionTimes times) {
+        if (stampedOffset != getCommittedOffset()) {
+            stampedOffset = getCommittedOffset();
+            lastCommitTimeMs = ClusterClock.UNKNOWN_TIME_MS;
+        }
+        lastCommitTimeMs = Math.min(lastCommitTimeMs, times.getWriteTimeMs());
+        state.segments.limitWriteTimes(lastCommitTimeMs);
         long previousStartOffset = getStartOffset();
-        raiseStartOffset(state.segments.findExpiredEnd(config, getSizeBytes(), clock));
+        raiseStartOffset(state.segments.findExpiredEnd(config, getSizeBytes(), times));
         if (getStartOffset() > previousStartOffset) {
             notifyListener(Listener::onReadReady);
         }
@@ -342,6 +354,7 @@ final class WalBackedLog implements PartitionLog {
 
     private void startNextGeneration() {
         generation++;
+        stampedOffset = -1;
         coldReader.clearWindows();
     }
 }

@@ -3,6 +3,7 @@ package io.runflat.storage.segment;
 import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.storage.StorageConfig;
 import java.nio.ByteBuffer;
@@ -16,8 +17,8 @@ import java.util.OptionalLong;
  * @param id never reused, and the salt of the index checksums
  * @param endPosition the file position after the last batch
  * @param batchBytes the size of the batches, including the referenced ones
- * @param createdMs the wall-clock time of the first write
- * @param modifiedMs the wall-clock time of the last write
+ * @param createdMs the local wall-clock time of the first write, which only decides when the next segment starts
+ * @param writeTimeMs an upper bound, by the {@link ClusterClock}, of the time at which the last batch was committed
  * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
  * @param sharedBytes the size of the batches in shared files, each rounded up to a block
  */
@@ -32,7 +33,7 @@ public record Segment(
         int maxBatchBytes,
         int indexIntervalBytes,
         long createdMs,
-        long modifiedMs,
+        long writeTimeMs,
         int firstSharedIndex,
         long sharedBytes) {
     static final int HEADER_SIZE = 16;
@@ -82,7 +83,7 @@ public record Segment(
                 .writeLong(batchBytes);
         output.writeLong(maxTimestampMs).writeInt(maxBatchBytes).writeInt(indexIntervalBytes);
         output.writeLong(createdMs)
-                .writeLong(modifiedMs)
+                .writeLong(writeTimeMs)
                 .writeInt(firstSharedIndex)
                 .writeLong(sharedBytes);
     }
@@ -95,18 +96,29 @@ public record Segment(
         return sharedBytes > 0;
     }
 
+    public Segment withWriteTimeMs(long newWriteTimeMs) {
+        return new Segment(
+                partitionId,
+                id,
+                baseOffset,
+                endOffset,
+                endPosition,
+                batchBytes,
+                maxTimestampMs,
+                maxBatchBytes,
+                indexIntervalBytes,
+                createdMs,
+                newWriteTimeMs,
+                firstSharedIndex,
+                sharedBytes);
+    }
+
     /**
-     * Returns the time from which retention counts. That is the highest timestamp, which all replicas share, unless it is
-     * missing, in the future, or was already expired at the last write. Then a producer's clock must neither delete the
-     * records at once nor retain the log forever, and the last write counts, unless this node's clock was ahead at that time.
+     * Returns the time from which retention counts. A later record timestamp counts once it has passed, because format
+     * version 1 took the write time from the local clock, which may have been behind.
      */
-    public long getRetentionTimeMs(long retentionMs, long nowMs) {
-        if (maxTimestampMs < 0 || maxTimestampMs > nowMs) {
-            return modifiedMs;
-        }
-        boolean wasExpired = modifiedMs - maxTimestampMs > retentionMs;
-        boolean clockWasAhead = modifiedMs - nowMs > retentionMs;
-        return wasExpired && !clockWasAhead ? modifiedMs : maxTimestampMs;
+    public long getRetentionStartMs(long nowMs) {
+        return maxTimestampMs <= nowMs ? Math.max(writeTimeMs, maxTimestampMs) : writeTimeMs;
     }
 
     /** The file name without suffix. */

@@ -2,6 +2,7 @@ package io.runflat.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.file.BlockWriter;
 import io.runflat.storage.file.Blocks;
@@ -83,7 +84,7 @@ final class SegmentAppend {
                 maxBatchBytes,
                 segment.indexIntervalBytes(),
                 segment.createdMs(),
-                context.clock().getWallClockMs(),
+                ClusterClock.UNKNOWN_TIME_MS,
                 firstSharedIndex,
                 sharedBytes);
     }

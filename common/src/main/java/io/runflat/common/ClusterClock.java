@@ -1,0 +1,149 @@
+package io.runflat.common;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * The time for decisions that delete data: a vote among the wall clocks of this node and the nodes that it talks to. A
+ * write is stamped with an upper bound of the time, and expires by a lower bound, so an age is never overestimated
+ * unless a majority of the clocks is wrong. Thread-safe.
+ */
+public final class ClusterClock {
+    /** The write time of data that was written at an unknown time in the past. It never expires. */
+    public static final long UNKNOWN_TIME_MS = Long.MAX_VALUE;
+
+    public static final String LOCAL_NODE = "local";
+
+    private static final long READING_TIMEOUT_MS = 5_000;
+    private static final long MIN_STEP_MS = 1_000;
+    private static final int MAX_STEP_COUNT = 64;
+
+    /** Another node's clock showed {@code wallClockMs} between two times on the local monotonic clock. */
+    private record Reading(long wallClockMs, long requestMs, long responseMs) {
+        long getUpperBoundMs(long nowMs) {
+            return wallClockMs + (nowMs - requestMs);
+        }
+
+        long getEstimateMs(long nowMs) {
+            return getUpperBoundMs(nowMs) - (responseMs - requestMs) / 2;
+        }
+    }
+
+    /** The voted time was {@code offsetMs} ahead of the monotonic clock until it stepped forward at {@code endMs}. */
+    private record Step(long offsetMs, long endMs) {}
+
+    private final Clock clock;
+    private final int minClockCount;
+    private final Map<String, Reading> readings = new HashMap<>();
+
+    /** Ascending in both components. */
+    private final Deque<Step> steps = new ArrayDeque<>();
+
+    private boolean hasVoted;
+    private boolean confirmed;
+    private long voteTimeMs;
+    private long lowerBoundMs;
+    private long upperBoundOffsetMs;
+    private long offsetSinceLastStepMs;
+
+    /** A vote needs {@code minClockCount} clocks, including the local one. */
+    public ClusterClock(Clock clock, int minClockCount) {
+        this.clock = clock;
+        this.minClockCount = minClockCount;
+    }
+
+    /** Adds the wall-clock time with which {@code node} answered a request that was sent at {@code requestTimeNanos}. */
+    public synchronized void addReading(String node, long wallClockMs, long requestTimeNanos) {
+        readings.put(
+                node, new Reading(wallClockMs, Math.floorDiv(requestTimeNanos, 1_000_000), clock.getMonotonicMs()));
+    }
+
+    /** Returns whether enough clocks are known for a vote. */
+    public synchronized boolean isConfirmed() {
+        updateVote();
+        return confirmed;
+    }
+
+    /** Returns a time that is not before now, or {@link #UNKNOWN_TIME_MS} without a vote. */
+    public synchronized long getWriteTimeMs() {
+        updateVote();
+        return confirmed ? voteTimeMs + upperBoundOffsetMs : UNKNOWN_TIME_MS;
+    }
+
+    /** Like {@link #getWriteTimeMs}, for a stamp that cannot be corrected later: it extrapolates the last vote. */
+    public synchronized long estimateWriteTimeMs() {
+        updateVote();
+        long votedMs = hasVoted ? voteTimeMs + upperBoundOffsetMs : Long.MIN_VALUE;
+        return confirmed ? votedMs : Math.max(votedMs, clock.getWallClockMs());
+    }
+
+    /**
+     * Returns the time before which a write time is older than {@code retentionMs}, or {@link Long#MIN_VALUE} without a
+     * vote. The local monotonic clock must agree, so even a step of all wall clocks expires nothing early.
+     */
+    public synchronized long getExpirationCutoffMs(long retentionMs) {
+        updateVote();
+        if (!confirmed) {
+            return Long.MIN_VALUE;
+        }
+        long nowMs = lowerBoundMs;
+        for (Step step : steps) {
+            if (voteTimeMs - step.endMs() < retentionMs) {
+                nowMs = Math.min(nowMs, voteTimeMs + step.offsetMs());
+                break;
+            }
+        }
+        return Math.max(nowMs, 0) - retentionMs;
+    }
+
+    /** Returns by how much each known clock is ahead of their median. */
+    public synchronized SortedMap<String, Long> getSkewsMs() {
+        updateVote();
+        long[] estimatesMs = sortReadings(reading -> reading.getEstimateMs(voteTimeMs));
+        long lowerMedianMs = estimatesMs[(estimatesMs.length - 1) / 2];
+        long upperMedianMs = estimatesMs[estimatesMs.length / 2];
+        long medianMs = lowerMedianMs + (upperMedianMs - lowerMedianMs) / 2;
+        SortedMap<String, Long> skewsMs = new TreeMap<>();
+        readings.forEach((node, reading) -> skewsMs.put(node, reading.getEstimateMs(voteTimeMs) - medianMs));
+        return skewsMs;
+    }
+
+    /** A quorum of the clocks is at or above the lower bound, and a quorum is at or below the upper bound. */
+    private void updateVote() {
+        long nowMs = clock.getMonotonicMs();
+        voteTimeMs = nowMs;
+        readings.put(LOCAL_NODE, new Reading(clock.getWallClockMs(), nowMs, nowMs));
+        readings.values().removeIf(reading -> nowMs - reading.requestMs() > READING_TIMEOUT_MS);
+        int quorumSize = Math.max(minClockCount, readings.size() / 2 + 1);
+        confirmed = readings.size() >= quorumSize;
+        if (confirmed) {
+            lowerBoundMs = sortReadings(Reading::wallClockMs)[readings.size() - quorumSize];
+            upperBoundOffsetMs = sortReadings(reading -> reading.getUpperBoundMs(nowMs))[quorumSize - 1] - nowMs;
+            recordStep();
+            hasVoted = true;
+        }
+    }
+
+    private long[] sortReadings(ToLongFunction<Reading> timeMs) {
+        return readings.values().stream().mapToLong(timeMs).sorted().toArray();
+    }
+
+    private void recordStep() {
+        if (!hasVoted || upperBoundOffsetMs < offsetSinceLastStepMs) {
+            offsetSinceLastStepMs = upperBoundOffsetMs;
+            steps.removeIf(step -> step.offsetMs() >= upperBoundOffsetMs);
+        } else if (upperBoundOffsetMs - offsetSinceLastStepMs >= MIN_STEP_MS) {
+            steps.addLast(new Step(offsetSinceLastStepMs, voteTimeMs));
+            offsetSinceLastStepMs = upperBoundOffsetMs;
+            if (steps.size() > MAX_STEP_COUNT) {
+                long lowestOffsetMs = steps.removeFirst().offsetMs();
+                steps.addFirst(new Step(lowestOffsetMs, steps.removeFirst().endMs()));
+            }
+        }
+    }
+}
