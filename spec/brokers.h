@@ -26,6 +26,11 @@
 #define HOLDERS(table, entries) (HOLDS(table, self, 0, entries) | HOLDS(table, self, 1, entries) << 1 \
     | HOLDS(table, self, 2, entries) << 2 | HOLDS(table, self, 3, entries) << 3)
 #define COPY_COUNT(members, entries) SIZE(HOLDERS(durable, entries) & (members))
+#if defined(TAIL_JOIN) && !defined(NO_CONTIGUOUS_OFFSET)
+#define FULL_COPY_COUNT(members) COPY_COUNT((members) & complete_reports[self], HIGH_WATERMARK(OWN_EPOCH))
+#else
+#define FULL_COPY_COUNT(members) COPY_COUNT(members, HIGH_WATERMARK(OWN_EPOCH))
+#endif
 
 /* ReplicaSet.computeHighWatermark. */
 #if defined(NO_RECEIVED_WAIT)
@@ -48,6 +53,10 @@ inline report_progress() {
     :: IS_LEADER(self) || HAS(subscribed, self) && HAS_ACTIVE_LEADER ->
         received[PAIR(OWN_LEADER, self)] = (CONTAINS(log[self], MARKER(OWN_EPOCH)) -> log[self] : 0);
         durable[PAIR(OWN_LEADER, self)] = (CONTAINS(DURABLE_PREFIX, MARKER(OWN_EPOCH)) -> DURABLE_PREFIX : 0);
+#ifdef TAIL_JOIN
+        complete_reports[OWN_LEADER] = complete_reports[OWN_LEADER] & ~BIT(self) |
+            (durable[PAIR(OWN_LEADER, self)] != 0 && absent[self] == 0 -> BIT(self) : 0);
+#endif
         if
         :: !IS_LEADER(self) && HAS(up_to_date, self) -> current_reports = current_reports | BIT(self)
         :: else
@@ -59,6 +68,7 @@ inline report_progress() {
 inline forget_follower(follower) {
     received[PAIR(self, follower)] = 0;
     durable[PAIR(self, follower)] = 0;
+    complete_reports[self] = complete_reports[self] & ~BIT(follower);
     if
     :: image[follower].leader == self && image[follower].epoch == OWN_EPOCH -> subscribed = subscribed & ~BIT(follower)
     :: else
@@ -83,6 +93,8 @@ inline apply_image(source) {
     :: !HAS(source.replicas, self) ->
         log[self] = 0;
         disk[self] = 0;
+        absent[self] = 0;
+        disk_absent[self] = 0;
         OWN_LEADER = NO_BROKER;
         OWN_EPOCH = 0
     :: IS_LEADER(self) ->
@@ -121,6 +133,7 @@ inline restart() {
     printf("broker %d restarts with log %d\n", self, disk[self]);
     restart_count++;
     log[self] = disk[self];
+    absent[self] = disk_absent[self];
     stop_role();
     register_broker(self);
     apply_current_image()
@@ -129,10 +142,14 @@ inline restart() {
 /* The directory comes back with `remainder`, and with a new ID unless the loss is undetected. */
 inline damage_disk(remainder) {
     d_step {
-        restart_count < MAX_RESTARTS && disk_fault_count < MAX_DISK_FAULTS ->
+        restart_count < MAX_RESTARTS && disk_fault_count < MAX_DISK_FAULTS && CONTAINS(BIT(self), unrepaired) ->
         disk_fault_count++;
         printf("broker %d loses synced data\n", self);
         disk[self] = remainder;
+#ifdef TAIL_JOIN
+        disk_absent[self] = disk_absent[self] & disk[self];
+        unrepaired = BIT(self) & admitted;
+#endif
 #ifndef UNDETECTED_ROLLBACK
         intact = intact & ~BIT(self);
 #endif
@@ -157,13 +174,72 @@ inline damage_disk(remainder) {
 #ifdef NO_TARGET_COPY_WAIT
 #define CAN_DROP_OLD_REPLICAS true
 #else
-#define CAN_DROP_OLD_REPLICAS (COPY_COUNT(image[self].targets, HIGH_WATERMARK(OWN_EPOCH)) >= image[self].k)
+#define CAN_DROP_OLD_REPLICAS (FULL_COPY_COUNT(image[self].targets) >= image[self].k)
 #endif
 #ifdef NO_K_COPY_WAIT
 #define CAN_CONFIRM_K true
 #else
-#define CAN_CONFIRM_K (COPY_COUNT(image[self].isr, HIGH_WATERMARK(OWN_EPOCH)) >= image[self].k)
+#define CAN_CONFIRM_K (FULL_COPY_COUNT(image[self].isr) >= image[self].k)
 #endif
+#ifdef NO_RELEASE_WAIT
+#define CAN_RELEASE true
+#else
+#define CAN_RELEASE (FULL_COPY_COUNT(image[self].isr) >= image[self].k)
+#endif
+
+/* The members of the slot of `self` that its admission removes from the ISR. */
+#ifdef NO_SLOT_LIMIT
+#define REPLACED_MEMBERS 0
+#else
+#define REPLACED_MEMBERS (HAS(shared_slot, self) -> shared_slot : 0)
+#endif
+
+#ifdef NO_JOIN_AT_HIGH_WATERMARK
+#define SKIPPABLE_RECORDS (log[OWN_LEADER] & ~log[self] & ALL_RECORDS)
+#else
+#define SKIPPABLE_RECORDS (log[OWN_LEADER] & ~log[self] & acknowledged)
+#endif
+#define NEXT_ENTRY LOWEST(log[OWN_LEADER] & ~log[self])
+
+/* Follower.onSkip, up to the next record. Repeated steps reach any high watermark that the leader knows. */
+inline skip_record() {
+    d_step {
+        HAS(subscribed, self) && SKIPPABLE_RECORDS != 0 ->
+        i = LOWEST(SKIPPABLE_RECORDS);
+        printf("broker %d skips record %d\n", self, i);
+#ifdef NO_KEPT_RANGES
+        absent[self] = log[self] & ALL_RECORDS;
+#endif
+        absent[self] = absent[self] | i;
+        log[self] = log[OWN_LEADER] & (2 * i - 1);
+        report_progress()
+    }
+}
+
+/* A backfilled range bypasses the WAL and is synced before it counts. backfill.pml has the details. */
+inline backfill_record(record) {
+    d_step {
+        (absent[self] & record & (HELD(0) | HELD(1) | HELD(2) | HELD(BROKER_COUNT - 1))) != 0 ->
+        printf("broker %d backfills record %d\n", self, record);
+        absent[self] = absent[self] & ~record;
+        disk_absent[self] = disk_absent[self] & ~record;
+        report_progress()
+    }
+}
+
+/* IsrPolicy.proposeCompletions. A proposal from an outdated image is refused, so the leader reads `metadata`. */
+#ifdef NO_RELEASE_OUTSIDE_ISR
+#define RELEASABLE_REPLICAS (shared_slot & ~metadata.targets & ~BIT(self))
+#else
+#define RELEASABLE_REPLICAS (shared_slot & ~metadata.targets & ~metadata.isr)
+#endif
+inline propose_release(broker) {
+    d_step {
+        CAN_PROPOSE(self) && HAS(RELEASABLE_REPLICAS, broker) && CAN_RELEASE ->
+        proposal = RELEASE;
+        proposed_replica = BIT(broker)
+    }
+}
 
 #define NEXT_RECORD LOWEST(log[self] & ALL_RECORDS & ~acknowledged)
 
@@ -192,6 +268,7 @@ end:
     :: d_step {
         disk[self] != log[self] ->
         disk[self] = log[self];
+        disk_absent[self] = absent[self];
         printf("broker %d syncs log %d\n", self, log[self]);
         report_progress()
     }
@@ -217,11 +294,30 @@ end:
         report_progress()
     }
     :: d_step {
-        HAS(subscribed, self) && log[self] != log[OWN_LEADER] ->
-        log[self] = log[self] | LOWEST(log[OWN_LEADER] & ~log[self]);
+        HAS(subscribed, self) && log[self] != log[OWN_LEADER] && (NEXT_ENTRY & absent[OWN_LEADER]) == 0 ->
+        log[self] = log[self] | NEXT_ENTRY;
         printf("broker %d fetches log %d\n", self, log[self]);
         report_progress()
     }
+
+#ifdef TAIL_JOIN
+    :: skip_record()
+    :: backfill_record(RECORD(0))
+    :: backfill_record(RECORD(1))
+    :: backfill_record(RECORD(2))
+
+    /* The leader proposes to flag this member as complete. Only a repair depends on the flag. */
+    :: d_step {
+        !IS_RECOVERING && CAN_PROPOSE(metadata.leader) &&
+            HAS(metadata.isr & unrepaired & ~complete & complete_reports[metadata.leader], self) ->
+        proposal = MARK_COMPLETE;
+        proposed_replica = BIT(self)
+    }
+#endif
+#if MAX_SUBSTITUTES > 0
+    :: propose_release(2)
+    :: propose_release(3)
+#endif
 
 #ifdef FORCED_ELECTIONS
     /* Follower.mayDiscardCommittedData: a follower that had committed more than the forced leader starts empty. */
@@ -235,11 +331,11 @@ end:
     /* The leader proposes to admit this follower. */
     :: d_step {
         !IS_RECOVERING && CAN_PROPOSE(metadata.leader) && HAS(current_reports & metadata.replicas & ~metadata.isr, self) &&
-            HAS_RECEIVED_ENOUGH && HAS_SYNCED_ENOUGH ->
+            HAS_RECEIVED_ENOUGH && HAS_SYNCED_ENOUGH && !HAS(REPLACED_MEMBERS, metadata.leader) ->
         pending_admission[metadata.leader] = BIT(self);
         proposal = ADMIT;
         printf("leader %d proposes to admit broker %d\n", metadata.leader, self);
-        proposed_isr = metadata.isr | BIT(self)
+        proposed_isr = metadata.isr & ~REPLACED_MEMBERS | BIT(self)
     }
 
     /* Leader, possibly deposed: appends, commits and completes changes. */

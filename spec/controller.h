@@ -10,7 +10,7 @@
 #ifdef NO_ADMITTED_COUNT
 #define RECOVERY_N SIZE(original_replicas)
 #else
-#define RECOVERY_N SIZE(admitted)
+#define RECOVERY_N SLOT_COUNT(admitted)
 #endif
 #ifdef NO_RECOVERY_QUORUM
 #define RECOVERY_QUORUM (RECOVERY_N - recovery_k)
@@ -19,8 +19,12 @@
 #endif
 
 /* Whether the answers of `voters` end a recovery election. The timeout may expire at any time. */
-#ifdef WAIT_FOR_ALL_ANSWERS
+#if defined(WAIT_FOR_ALL_ANSWERS)
 #define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM && CONTAINS(voters, admitted))
+#elif defined(NO_WHOLE_SLOT_ANSWER)
+#define IS_QUORUM(voters) (SLOT_COUNT((voters) & intact) >= RECOVERY_QUORUM)
+#elif MAX_SUBSTITUTES > 0
+#define IS_QUORUM(voters) (WHOLE_SLOT_COUNT((voters) & intact) >= RECOVERY_QUORUM)
 #else
 #define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM)
 #endif
@@ -36,7 +40,8 @@
 
 inline discard_proposal() {
     proposal = 0;
-    proposed_isr = 0
+    proposed_isr = 0;
+    proposed_replica = 0
 }
 
 /* PartitionControl.writeChange: derives both values of k and raises the partition epoch. */
@@ -53,6 +58,10 @@ inline write_change() {
 #endif
     printf("controller writes epoch %d, leader %d, ISR %d, replicas %d, targets %d, k %d, recovery k %d\n",
         metadata.epoch, metadata.leader, metadata.isr, metadata.replicas, metadata.targets, metadata.k, recovery_k);
+#ifdef TAIL_JOIN
+    complete = complete & metadata.isr;
+    unrepaired = unrepaired & admitted;
+#endif
     up_to_date = 0;
 #ifndef DELAYED_IMAGES
     /* A follower whose role stays only reports again. It does so at once, which enables more and saves states. */
@@ -85,7 +94,8 @@ inline set_replicas(new_replicas) {
     metadata.replicas = new_replicas;
     metadata.isr = metadata.isr & metadata.replicas;
     admitted = admitted & metadata.replicas;
-    intact = intact & metadata.replicas
+    intact = intact & metadata.replicas;
+    shared_slot = (CONTAINS(metadata.replicas, shared_slot) -> shared_slot : 0)
 }
 
 /* A leader that left the ISR is replaced in two steps: no leader, then any election. */
@@ -132,8 +142,19 @@ inline accept_proposal() {
     :: proposal == ADMIT ->
         admitted = admitted | proposed_isr;
         intact = intact | proposed_isr & ~metadata.isr;
+#ifdef NO_COMPLETE_REPAIR
+        unrepaired = unrepaired & ~(proposed_isr & ~metadata.isr);
+#endif
         metadata.isr = proposed_isr
     :: proposal == CONFIRM_K -> recovery_k = metadata.k
+    :: proposal == MARK_COMPLETE ->
+        complete = complete | proposed_replica;
+        unrepaired = unrepaired & ~proposed_replica
+    :: proposal == RELEASE ->
+        /* Releasing an original promotes its substitute. */
+        original_replicas = (CONTAINS(original_replicas, proposed_replica) ->
+            original_replicas ^ shared_slot : original_replicas);
+        set_replicas(metadata.replicas & ~proposed_replica)
     :: proposal == COMPLETE_REASSIGNMENT ->
         set_replicas(metadata.targets);
         original_replicas = metadata.targets;
@@ -157,10 +178,23 @@ inline reassign(new_targets) {
         fi;
 #endif
         set_replicas(admitted | new_targets);
+        shared_slot = (CONTAINS(new_targets, shared_slot) -> 0 : shared_slot);
         if
         :: admitted == new_targets -> metadata.targets = 0; original_replicas = new_targets
         :: else -> metadata.targets = new_targets
         fi;
+        write_change()
+    }
+}
+
+/* Brokers 2 and 3 substitute for each other. An election makes any broker the leader, so this pair is general enough. */
+#define SLOT_PAIR (BIT(2) | BIT(3))
+inline assign_substitute() {
+    d_step {
+        substitute_count < MAX_SUBSTITUTES && SIZE(metadata.replicas & SLOT_PAIR) == 1 ->
+        substitute_count++;
+        shared_slot = SLOT_PAIR;
+        metadata.replicas = metadata.replicas | SLOT_PAIR;
         write_change()
     }
 }
@@ -193,6 +227,16 @@ end:
 #if MAX_REASSIGNMENTS > 0
     :: reassign(INITIAL_REPLICAS)
     :: reassign(TARGET_REPLICAS)
+#endif
+#if MAX_SUBSTITUTES > 0
+    :: assign_substitute()
+
+    /* A substitute that was never admitted holds no counted copy. */
+    :: d_step {
+        (shared_slot & ~admitted & ~metadata.targets) != 0 ->
+        set_replicas(metadata.replicas & ~(shared_slot & ~admitted & ~metadata.targets));
+        write_change()
+    }
 #endif
 #ifdef DELAYED_IMAGES
     :: d_step {

@@ -124,15 +124,18 @@ inline remove_last_batch() {
     SELF.epoch[SELF.end_offset] = 0
 }
 
-/* The snapshot has the producer history as of the leader's high watermark, so it is ahead of the follower's log. */
-inline install_snapshot() {
-    SELF.start_offset = LEADER.start_offset;
-    SELF.end_offset = LEADER.start_offset;
-    SELF.high_watermark = LEADER.start_offset;
-    for (i : 0 .. LEADER.start_offset - 1) {
+inline continue_from(offset) {
+    SELF.end_offset = offset;
+    SELF.high_watermark = offset;
+    for (i : 0 .. offset - 1) {
         SELF.sequence[i] = LEADER.sequence[i];
         SELF.epoch[i] = LEADER.epoch[i]
     }
+    skip
+}
+
+/* A snapshot has the producer history as of the leader's high watermark, so it may be ahead of the follower's log. */
+inline install_producers() {
     SELF.next_sequence = 0;
     for (i : 0 .. BATCH_COUNT - 1) {
         SELF.batch_offset[i] = 0;
@@ -189,7 +192,21 @@ end:
         od;
         following = following | BIT(self)
     }
-    :: d_step { HAS(following, self) && SELF.end_offset < LEADER.start_offset -> install_snapshot() }
+    :: d_step {
+        HAS(following, self) && SELF.end_offset < LEADER.start_offset ->
+        SELF.start_offset = LEADER.start_offset;
+        continue_from(LEADER.start_offset);
+        install_producers()
+    }
+
+    /* A tail join. Backfill adds data and never changes the producer history. */
+    :: d_step {
+        HAS(following, self) && SELF.end_offset >= LEADER.start_offset && SELF.end_offset < LEADER.high_watermark ->
+        continue_from(LEADER.high_watermark);
+#ifndef NO_JOIN_PRODUCERS
+        install_producers()
+#endif
+    }
     :: d_step {
         HAS(following, self) && SELF.end_offset >= LEADER.start_offset && SELF.end_offset < LEADER.end_offset ->
         append_batch(LEADER.sequence[SELF.end_offset], LEADER.epoch[SELF.end_offset])

@@ -1,5 +1,5 @@
 /*
- * How a follower joins a leader's log: truncation by epoch history, log start, and snapshots
+ * How a follower joins a leader's log: truncation by epoch history, log start, snapshots and tail join
  * (OutboundStream.checkPosition, Follower.onDiverged, Follower.onSnapshot, EpochTable).
  *
  * It assumes what partition.pml checks, that every leader has all committed entries, and checks what partition.pml
@@ -84,6 +84,25 @@ inline install_snapshot() {
     following = following | BIT(self)
 }
 
+/* PartitionLog.skipTo: the log continues from the leader's high watermark, with the epochs of the skipped range. */
+inline join_tail() {
+    assert(CONTAINS(log[leader], log[self])); /* The skip commits all that the follower keeps. */
+    FOR_EACH_EPOCH(i) {
+        if
+        :: HAS(history[leader], i) && RECORD_COUNT(log[leader] & ENTRIES_BELOW(i)) <= committed_offset[leader] ->
+#ifndef NO_JOIN_HISTORY
+            history[self] = history[self] | BIT(i);
+#endif
+            end_epoch = i
+        :: else
+        fi
+    }
+    history[self] = history[self] | BIT(end_epoch);
+    find_prefix(leader, end_epoch, committed_offset[leader]);
+    log[self] = kept;
+    committed_offset[self] = committed_offset[leader]
+}
+
 inline handle_divergence() {
     find_epoch_end(self, leader_end_epoch);
     if
@@ -147,6 +166,12 @@ inline advance_start_offset() {
     skip
 }
 
+#ifdef NO_JOIN_POSITION_CHECK
+#define MAY_JOIN (self != leader)
+#else
+#define MAY_JOIN HAS(following, self)
+#endif
+
 #ifdef NO_START_LIMIT
 #define START_LIMIT END_OFFSET(self)
 #else
@@ -190,6 +215,10 @@ end:
         :: END_OFFSET(self) < start_offset[leader] -> install_snapshot()
         :: else -> fetch_entry()
         fi
+    }
+    :: d_step {
+        MAY_JOIN && END_OFFSET(self) >= start_offset[leader] && END_OFFSET(self) < committed_offset[leader] ->
+        join_tail()
     }
     :: d_step {
         HAS(following, self) && committed_offset[self] < MIN(committed_offset[leader], END_OFFSET(self)) ->

@@ -27,6 +27,9 @@
 #ifndef MAX_K_CHANGES
 #define MAX_K_CHANGES 0
 #endif
+#ifndef MAX_SUBSTITUTES
+#define MAX_SUBSTITUTES 0 /* Assignments. They need TAIL_JOIN and four brokers. */
+#endif
 
 #include "logs.h"
 
@@ -51,6 +54,8 @@ byte admitted = INITIAL_REPLICAS;          /* The replicas that have a recorded 
 byte intact = INITIAL_REPLICAS;            /* Those that still use that directory. */
 byte answered;                             /* The replicas that have answered the current recovery election. */
 byte answer[BROKER_COUNT];
+byte complete = INITIAL_REPLICAS;          /* With TAIL_JOIN: the ISR members that are flagged as complete. */
+byte shared_slot;                          /* An original and its substitute, or nobody. Others have a slot each. */
 byte forced_epoch; /* The last epoch that began with a forced election, or 0. */
 
 /* The brokers. */
@@ -58,6 +63,9 @@ Image image[BROKER_COUNT];
 #define IS_LEADER(broker) (image[broker].leader == (broker))
 byte log[BROKER_COUNT];
 byte disk[BROKER_COUNT];
+byte absent[BROKER_COUNT];            /* The records that the position in `log` includes without their data. */
+byte disk_absent[BROKER_COUNT];       /* The same for `disk`. */
+#define HELD(broker) (log[broker] & ~absent[broker])
 byte subscribed;                      /* The followers with a stream from the leader in their image. */
 byte pending_admission[BROKER_COUNT]; /* By leader: the follower in its open proposal. */
 
@@ -65,6 +73,7 @@ byte pending_admission[BROKER_COUNT]; /* By leader: the follower in its open pro
 #define PAIR(leader, follower) ((leader) * BROKER_COUNT + (follower))
 byte received[BROKER_COUNT * BROKER_COUNT];
 byte durable[BROKER_COUNT * BROKER_COUNT];
+byte complete_reports[BROKER_COUNT]; /* By leader: the replicas whose contiguous offset is their durable offset. */
 byte admission_target[BROKER_COUNT]; /* By follower, at the controller's leader. */
 
 /* Partition and broker epochs are only compared for equality, so sets replace the counters. */
@@ -72,9 +81,10 @@ byte up_to_date;      /* The brokers that have applied the current partition epo
 byte current_reports; /* The followers whose last report has the current partition epoch and broker epoch. */
 
 /* The proposal in the network, until an epoch in it is outdated. It may be delivered at any time, or never. */
-mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K };
+mtype = { ADMIT, COMPLETE_REASSIGNMENT, CONFIRM_K, MARK_COMPLETE, RELEASE };
 mtype proposal;
 byte proposed_isr;
+byte proposed_replica; /* As a set: the replica to flag as complete, or to release. */
 
 /* An outdated image in the network, and the brokers for which it is still news. */
 Image delayed_image;
@@ -83,7 +93,14 @@ byte delayed_image_receivers;
 /* The records that a producer or a consumer may have seen as committed. */
 byte acknowledged;
 
-byte record_count, restart_count, disk_fault_count, reassignment_count, k_change_count;
+/* The replica that lost synced data and is not repaired yet. With TAIL_JOIN, disks fail one at a time. */
+byte unrepaired;
+
+byte record_count, restart_count, disk_fault_count, reassignment_count, k_change_count, substitute_count;
+
+/* The slots that have a member in `set`, and those that have all their admitted members in it. */
+#define SLOT_COUNT(set) (SIZE((set) & ~shared_slot) + (((set) & shared_slot) != 0))
+#define WHOLE_SLOT_COUNT(set) SLOT_COUNT(CONTAINS(set, shared_slot & admitted) -> (set) : (set) & ~shared_slot)
 
 /* Temporaries, which are dead outside a d_step. */
 hidden byte i, j, voters;
