@@ -44,7 +44,7 @@ class LeaderFuzzTest extends FuzzTest {
                 new Subscription(STREAM_ID, TestCluster.PARTITION_ID, 2, 3, 1, follower.directory.getId(), end));
         ByteBuf reports = Unpooled.buffer();
         FollowerMessages.writeHeader(reports, 0, 1_000);
-        FollowerMessages.writeReport(reports, STREAM_ID, 2, 4, 4);
+        FollowerMessages.writeReport(reports, STREAM_ID, 2, 4, 4, true);
         FollowerMessages.writeLogStartDurable(reports, STREAM_ID, 1);
         FollowerMessages.writeUnsubscribe(reports, STREAM_ID);
         return FuzzMessage.encodeInput(

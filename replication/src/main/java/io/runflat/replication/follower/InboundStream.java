@@ -98,7 +98,8 @@ final class InboundStream {
                 streamId,
                 replica.getInfo().partitionEpoch(),
                 log.getEndEpoch() == leaderEpoch ? log.getEndOffset() : BEFORE_MARKER,
-                log.getDurableEpoch() == leaderEpoch ? log.getDurableOffset() : BEFORE_MARKER);
+                log.getDurableEpoch() == leaderEpoch ? log.getDurableOffset() : BEFORE_MARKER,
+                true);
         if (durableStartOffset > reportedStartOffset) {
             reportedStartOffset = durableStartOffset;
             FollowerMessages.writeLogStartDurable(message, streamId, durableStartOffset);

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An idle session sends at once. A busy one waits a fraction of the measured acknowledgment delay between messages,
  * so that messages grow when the network or a CPU is the bottleneck.
  */
-final class FollowerSession implements ConnectionListener, FollowerMessages.Handler {
+public final class FollowerSession implements ConnectionListener, FollowerMessages.Handler {
+    /** One turn of a stream in the rotation. */
+    static final int MAX_CHUNK_BYTES = 256 * 1024;
+
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int MAX_MESSAGE_BYTES = 512 * 1024;
     private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
@@ -37,16 +41,39 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private static final int LAG_TIMEOUT_PER_DELAY = 8;
     private static final int DELAY_SMOOTHING_SAMPLES = 16;
 
+    /** One partition's share of a session. */
+    public interface Stream {
+        /** Writes the next entries, and queues the stream again if more can be sent at once. */
+        void writeEntries(ByteBuf message);
+
+        /** Orders the streams of a catch-up session, the lowest first. */
+        long countUnsentRecords();
+
+        void onReport(int partitionEpoch, long receivedOffset, long durableOffset, boolean complete);
+
+        void onLogStartDurable(long startOffset);
+
+        /** The follower ended the stream, so it is not told. */
+        void onLost(boolean connectionClosed);
+    }
+
+    public interface StreamSource {
+        /** Returns null if the subscription does not match this shard's metadata or a newer one exists. */
+        @Nullable
+        Stream openStream(Subscription subscription, FollowerSession session);
+    }
+
     private final ShardContext shard;
-    private final FollowerSessions sessions;
+    private final StreamSource streamSource;
+    private final Consumer<FollowerSession> onSessionClosed;
     private final SessionKind kind;
     private final Connection connection;
     private final CoalescedTask sendTask;
-    private final Long2ObjectHashMap<OutboundStream> streams = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Stream> streams = new Long2ObjectHashMap<>();
     /** Subscriptions that are ahead of or behind this shard's metadata, by stream ID. */
     private final Map<Long, Subscription> deferredSubscriptions = new LinkedHashMap<>();
 
-    private final ArrayDeque<OutboundStream> sendQueue = new ArrayDeque<>();
+    private final ArrayDeque<Stream> sendQueue = new ArrayDeque<>();
 
     /** The latest subscription, which identifies the follower. */
     private @Nullable Subscription lastSubscription;
@@ -65,9 +92,15 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private long firstUnansweredSendMs = NOT_WAITING;
     private boolean closed;
 
-    FollowerSession(ShardContext shard, FollowerSessions sessions, SessionKind kind, Connection connection) {
+    FollowerSession(
+            ShardContext shard,
+            StreamSource streamSource,
+            SessionKind kind,
+            Connection connection,
+            Consumer<FollowerSession> onSessionClosed) {
         this.shard = shard;
-        this.sessions = sessions;
+        this.streamSource = streamSource;
+        this.onSessionClosed = onSessionClosed;
         this.kind = kind;
         this.connection = connection;
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
@@ -109,7 +142,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
         expectedBytes += byteCount;
     }
 
-    void enqueueStream(OutboundStream stream) {
+    void enqueueStream(Stream stream) {
         sendQueue.add(stream);
         scheduleSend();
     }
@@ -123,13 +156,11 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     }
 
     private boolean openStream(Subscription subscription) {
-        Leader leader = sessions.findLeader(subscription.partitionId());
-        OutboundStream stream = leader == null ? null : leader.getStreams().openStream(subscription, this);
+        Stream stream = streamSource.openStream(subscription, this);
         if (stream == null) {
             return false;
         }
         streams.put(subscription.streamId(), stream);
-        stream.scheduleSend(0);
         return true;
     }
 
@@ -143,8 +174,8 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     private void sendQueued() {
         while (!closed && !sendQueue.isEmpty() && creditBytes > 0) {
             long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
-            ByteBuf message = startMessage(
-                    Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + OutboundStream.MAX_CHUNK_BYTES));
+            ByteBuf message =
+                    startMessage(Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + MAX_CHUNK_BYTES));
             while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
                 takeNextStream().writeEntries(message);
             }
@@ -157,11 +188,11 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
      * Live streams take turns. Catch-up serves the smallest backlog first: with equal shares of a rate below the sum of
      * the append rates, no stream would reach its log end and leave the rate to the others.
      */
-    private OutboundStream takeNextStream() {
+    private Stream takeNextStream() {
         if (kind == SessionKind.LIVE) {
             return sendQueue.remove();
         }
-        OutboundStream next = Collections.min(sendQueue, Comparator.comparingLong(OutboundStream::countUnsentRecords));
+        Stream next = Collections.min(sendQueue, Comparator.comparingLong(Stream::countUnsentRecords));
         sendQueue.remove(next);
         return next;
     }
@@ -234,16 +265,16 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     }
 
     @Override
-    public void onReport(long streamId, int partitionEpoch, long receivedOffset, long durableOffset) {
-        OutboundStream stream = streams.get(streamId);
+    public void onReport(long streamId, int partitionEpoch, long receivedOffset, long durableOffset, boolean complete) {
+        Stream stream = streams.get(streamId);
         if (stream != null) {
-            stream.onReport(partitionEpoch, receivedOffset, durableOffset);
+            stream.onReport(partitionEpoch, receivedOffset, durableOffset, complete);
         }
     }
 
     @Override
     public void onLogStartDurable(long streamId, long startOffset) {
-        OutboundStream stream = streams.get(streamId);
+        Stream stream = streams.get(streamId);
         if (stream != null) {
             stream.onLogStartDurable(startOffset);
         }
@@ -252,7 +283,7 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     @Override
     public void onUnsubscribe(long streamId) {
         deferredSubscriptions.remove(streamId);
-        OutboundStream stream = streams.remove(streamId);
+        Stream stream = streams.remove(streamId);
         if (stream != null) {
             stream.onLost(false);
         }
@@ -261,8 +292,8 @@ final class FollowerSession implements ConnectionListener, FollowerMessages.Hand
     @Override
     public void onClosed(CloseCause cause) {
         closed = true;
-        sessions.removeSession(this);
-        List<OutboundStream> lostStreams = List.copyOf(streams.values());
+        onSessionClosed.accept(this);
+        List<Stream> lostStreams = List.copyOf(streams.values());
         streams.clear();
         lostStreams.forEach(stream -> stream.onLost(true));
     }

@@ -14,16 +14,19 @@ import org.jspecify.annotations.Nullable;
 /** The connections that followers hold to one shard. */
 public final class FollowerSessions {
     private final ShardContext shard;
-    private final Function<PartitionId, @Nullable Leader> leaderLookup;
+    private final FollowerSession.StreamSource streamSource;
     private final List<FollowerSession> sessions = new ArrayList<>();
 
     public FollowerSessions(ShardContext shard, Function<PartitionId, @Nullable Leader> leaderLookup) {
         this.shard = shard;
-        this.leaderLookup = leaderLookup;
+        this.streamSource = (subscription, session) -> {
+            Leader leader = leaderLookup.apply(subscription.partitionId());
+            return leader == null ? null : leader.getStreams().openStream(subscription, session);
+        };
     }
 
     public ConnectionListener acceptConnection(SessionKind kind, Connection connection) {
-        FollowerSession session = new FollowerSession(shard, this, kind, connection);
+        FollowerSession session = new FollowerSession(shard, streamSource, kind, connection, sessions::remove);
         sessions.add(session);
         return session;
     }
@@ -31,11 +34,6 @@ public final class FollowerSessions {
     /** Serves the followers that applied an election before this shard did. */
     public void onImageApplied() {
         sessions.forEach(FollowerSession::retryDeferredSubscriptions);
-    }
-
-    @Nullable
-    Leader findLeader(PartitionId partitionId) {
-        return leaderLookup.apply(partitionId);
     }
 
     /** Returns the broker's newest live session, since an older one may be half-open. */
@@ -48,9 +46,5 @@ public final class FollowerSessions {
             }
         }
         return null;
-    }
-
-    void removeSession(FollowerSession session) {
-        sessions.remove(session);
     }
 }

@@ -1,27 +1,50 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
-import io.runflat.common.LogPosition;
-import io.runflat.common.MalformedDataException;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One leader's streams to its followers: accepts subscriptions, takes reports and measures lag. */
+/** One leader's streams to its followers: accepts subscriptions and measures lag. */
 final class FollowerStreams {
-    private final Leader leader;
+    private final OutboundStream.Listener listener;
+    private final int leaderEpoch;
     private final ReplicaState replica;
     private final PartitionLog log;
     private final ReplicaSet replicaSet;
     private final FollowerSessions sessions;
+    /** At most one stream of each follower is open. */
+    private final List<OutboundStream> streams = new ArrayList<>();
 
     FollowerStreams(Leader leader, ReplicaState replica, ReplicaSet replicaSet, FollowerSessions sessions) {
         this.sessions = sessions;
-        this.leader = leader;
+        this.listener = new OutboundStream.Listener() {
+            @Override
+            public void onFollowerReport(ReplicaProgress follower) {
+                leader.onFollowerReport(follower);
+            }
+
+            @Override
+            public void onLogStartDurable(ReplicaProgress follower, long startOffset) {
+                leader.onLogStartDurable(follower, startOffset);
+            }
+
+            @Override
+            public void onStreamLost() {
+                leader.onStreamLost();
+            }
+
+            @Override
+            public void requestTick() {
+                leader.requestTick();
+            }
+        };
+        this.leaderEpoch = replica.getInfo().leaderEpoch();
         this.replica = replica;
         this.log = replica.getLog();
         this.replicaSet = replicaSet;
@@ -32,7 +55,7 @@ final class FollowerStreams {
     OutboundStream openStream(Subscription subscription, FollowerSession session) {
         ReplicaProgress follower = replicaSet.findReplica(subscription.brokerId());
         BrokerInfo broker = replica.getShard().findBroker(subscription.brokerId());
-        if (subscription.leaderEpoch() != leader.getEpoch()
+        if (subscription.leaderEpoch() != leaderEpoch
                 || subscription.brokerId() == replica.getShard().getBrokerId()
                 || follower == null
                 || (broker != null && subscription.brokerEpoch() < broker.epoch())
@@ -43,58 +66,39 @@ final class FollowerStreams {
         closeStream(follower);
         follower.restartFrom(subscription, log.getCommittedOffset());
         follower.streamLost = false;
-        OutboundStream stream = new OutboundStream(this, session, follower, log, subscription);
-        follower.stream = stream;
+        follower.sessionKind = session.getKind();
+        OutboundStream stream = new OutboundStream(listener, session, follower, replica, subscription);
+        streams.add(stream);
+        stream.scheduleSend(0);
         return stream;
     }
 
     /** Tells the follower to subscribe again, which it does once its metadata allows. */
     void closeStream(ReplicaProgress follower) {
-        OutboundStream stream = follower.stream;
+        OutboundStream stream = findStream(follower);
         if (stream != null) {
-            follower.stream = null;
             stream.close(SessionKind.LIVE);
         }
-    }
-
-    /** The follower unsubscribed or its connection closed. */
-    void onStreamLost(ReplicaProgress follower, boolean connectionClosed) {
-        follower.stream = null;
-        // An ISR member also unsubscribes when it applies an election before this leader does.
-        follower.streamLost = connectionClosed;
-        leader.onStreamLost();
-    }
-
-    void onReport(ReplicaProgress follower, int partitionEpoch, long receivedOffset, long durableOffset) {
-        if (receivedOffset > log.getEndOffset() || durableOffset > receivedOffset) {
-            throw new MalformedDataException(
-                    "Broker " + follower.brokerId + " reported received offset " + receivedOffset
-                            + " and durable offset " + durableOffset + " for " + replica + ", which ends at "
-                            + new LogPosition(leader.getEpoch(), log.getEndOffset()));
-        }
-        follower.reportedPartitionEpoch = partitionEpoch;
-        follower.receivedOffset = receivedOffset;
-        follower.durableOffset = durableOffset;
-        leader.onFollowerReport(follower);
-    }
-
-    void onReadFailed() {
-        leader.requestTick();
-    }
-
-    void onLogStartDurable(ReplicaProgress follower, long startOffset) {
-        leader.onLogStartDurable(follower, startOffset);
+        streams.removeIf(OutboundStream::isClosed);
     }
 
     /** {@code addedBytes} only sizes the next message. */
     void scheduleSend(int addedBytes) {
-        List<ReplicaProgress> followers = replicaSet.getReplicas();
-        for (int i = 0; i < followers.size(); i++) {
-            OutboundStream stream = followers.get(i).stream;
-            if (stream != null) {
-                stream.scheduleSend(addedBytes);
+        for (int i = 0; i < streams.size(); i++) {
+            if (!streams.get(i).isClosed()) {
+                streams.get(i).scheduleSend(addedBytes);
             }
         }
+    }
+
+    private @Nullable OutboundStream findStream(ReplicaProgress follower) {
+        for (int i = 0; i < streams.size(); i++) {
+            OutboundStream stream = streams.get(i);
+            if (stream.getFollowerId() == follower.brokerId && !stream.isClosed()) {
+                return stream;
+            }
+        }
+        return null;
     }
 
     /**
@@ -104,7 +108,7 @@ final class FollowerStreams {
     boolean checkFollowers(long nowMs) {
         boolean busy = false;
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
-            OutboundStream stream = follower.stream;
+            OutboundStream stream = findStream(follower);
             if (stream != null && stream.hasUnsentState()) {
                 stream.scheduleSend(0);
                 busy = true;
@@ -122,9 +126,10 @@ final class FollowerStreams {
     /** Returns whether the ISR has k members and all its followers are subscribed on responsive sessions. */
     boolean isFollowedByIsr() {
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
+            OutboundStream stream = findStream(follower);
             if (follower.inIsr
                     && follower.brokerId != replica.getShard().getBrokerId()
-                    && (follower.stream == null || !follower.stream.getSession().hasRecentResponse())) {
+                    && (stream == null || !stream.getSession().hasRecentResponse())) {
                 return false;
             }
         }
@@ -132,7 +137,8 @@ final class FollowerStreams {
     }
 
     private void updateLag(ReplicaProgress follower, long nowMs) {
-        FollowerSession session = follower.stream != null ? follower.stream.getSession() : findSilentSession(follower);
+        OutboundStream stream = findStream(follower);
+        FollowerSession session = stream != null ? stream.getSession() : findSilentSession(follower);
         long silenceMs = 0;
         long timeoutMs =
                 follower.subscription == null ? LagDetector.SUBSCRIPTION_TIMEOUT_MS : LagDetector.BASE_TIMEOUT_MS;

@@ -10,7 +10,11 @@ import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which followers a leader proposes to remove from the ISR or to admit, and whether enough are in sync. */
 final class IsrPolicy {
@@ -58,34 +62,71 @@ final class IsrPolicy {
         if (isr.size() >= replica.getInfo().minInsyncReplicas()) {
             CodeProbes.recordHit("replication.isr_shrink_proposed");
             removed.forEach(member -> member.lag.recordRemoval(shard.getTimeMs()));
-            proposer.proposeChange(Action.CHANGE_ISR, isr, List.of());
+            proposeIsr(isr, List.of());
         }
     }
 
-    /** From this call on, the high watermark also waits for the followers that it proposes. */
+    /**
+     * From this call on, the high watermark also waits for the followers that it proposes. Each one replaces the ISR
+     * member of its slot, if there is one.
+     */
     void proposeAdmissions() {
         if (proposer.hasOpenProposal()) {
             return;
         }
-        List<Integer> isr = new ArrayList<>(replica.getInfo().isr());
-        List<Admission> admissions = new ArrayList<>();
+        PartitionInfo info = replica.getInfo();
+        Map<Integer, ReplicaProgress> candidatesBySlot = new LinkedHashMap<>();
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
-            Subscription subscription = follower.subscription;
-            if (subscription != null
-                    && !follower.inIsr
-                    && hasCaughtUp(follower)
-                    && isEligible(follower, subscription)) {
-                follower.admissionPending = true;
-                follower.lag.resetProbe(shard.getTimeMs());
-                isr.add(follower.brokerId);
-                admissions.add(
-                        new Admission(follower.brokerId, subscription.brokerEpoch(), subscription.directoryId()));
+            if (!follower.inIsr && hasCaughtUp(follower) && isEligible(follower) && canEnterSlot(follower)) {
+                candidatesBySlot.merge(
+                        info.getSlot(follower.brokerId),
+                        follower,
+                        (first, second) -> info.isPreferredMember(second.brokerId) ? second : first);
             }
         }
-        if (!admissions.isEmpty()) {
-            CodeProbes.recordHit("replication.isr_admission_proposed");
-            proposer.proposeChange(Action.CHANGE_ISR, isr, admissions);
+        if (candidatesBySlot.isEmpty()) {
+            return;
         }
+        List<Integer> isr = new ArrayList<>(info.isr());
+        List<Admission> admissions = new ArrayList<>();
+        for (ReplicaProgress follower : candidatesBySlot.values()) {
+            ReplicaProgress occupant = findOccupant(follower);
+            if (occupant != null) {
+                CodeProbes.recordHit("replication.swap_proposed");
+                isr.remove(Integer.valueOf(occupant.brokerId));
+                if (shouldRemove(occupant)) {
+                    occupant.lag.recordRemoval(shard.getTimeMs());
+                }
+            }
+            Subscription subscription = Objects.requireNonNull(follower.subscription);
+            follower.admissionPending = true;
+            follower.lag.resetProbe(shard.getTimeMs());
+            isr.add(follower.brokerId);
+            admissions.add(new Admission(follower.brokerId, subscription.brokerEpoch(), subscription.directoryId()));
+        }
+        CodeProbes.recordHit("replication.isr_admission_proposed");
+        proposeIsr(isr, admissions);
+    }
+
+    /** The controller chooses among the members of a slot, but any of them may replace one that lags. */
+    private boolean canEnterSlot(ReplicaProgress follower) {
+        ReplicaProgress occupant = findOccupant(follower);
+        return replica.getInfo().canEnterSlot(follower.brokerId) || (occupant != null && shouldRemove(occupant));
+    }
+
+    private @Nullable ReplicaProgress findOccupant(ReplicaProgress follower) {
+        return replicaSet.findReplica(replica.getInfo().findSlotIsrMember(follower.brokerId));
+    }
+
+    /** Cluster version 1 has no incomplete replica, and its proposals have no such list. */
+    private void proposeIsr(List<Integer> isr, List<Admission> admissions) {
+        List<Integer> incompleteReplicas = replicaSet.getReplicas().stream()
+                .filter(member -> !member.complete && isr.contains(member.brokerId))
+                .map(member -> member.brokerId)
+                .toList();
+        boolean isAllComplete = incompleteReplicas.isEmpty()
+                && replica.getInfo().incompleteReplicas().isEmpty();
+        proposer.proposeChange(Action.CHANGE_ISR, isr, admissions, isAllComplete ? null : incompleteReplicas);
     }
 
     /**
@@ -94,32 +135,58 @@ final class IsrPolicy {
      * first moves to the live session, because the high watermark must not wait for a throttle.
      */
     boolean hasCaughtUp(ReplicaProgress follower) {
-        return follower.stream != null
-                && follower.stream.getSession().getKind() != SessionKind.THROTTLED
+        return follower.sessionKind != null
+                && follower.sessionKind != SessionKind.THROTTLED
                 && follower.reportedPartitionEpoch == replica.getInfo().partitionEpoch()
                 && follower.durableOffset >= follower.admissionOffset
                 && follower.durableStartOffset >= admissionStartOffset
                 && follower.receivedOffset >= replica.getLog().getCommittedOffset();
     }
 
-    /** Completes a reassignment or a raise of {@code min.insync.replicas}. Returns whether one is still in progress. */
+    /**
+     * Records the end of a backfill, and completes a reassignment, a release or a raise of {@code min.insync.replicas}.
+     * Returns whether one of them may become possible without a further report or metadata change.
+     */
     boolean proposeCompletions() {
         PartitionInfo info = replica.getInfo();
         long highWatermark = replica.getLog().getCommittedOffset();
+        boolean completenessChanged = hasCompletenessChanged(info);
+        boolean targetsComplete =
+                !info.targetReplicas().isEmpty() && info.getCompleteIsr().containsAll(info.targetReplicas());
+        boolean releasePending = !info.getReleasableReplicas().isEmpty();
         boolean copyCountRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
         // During a handover, the next leader completes them.
         if (!proposer.hasOpenProposal() && info.handoverTarget() == PartitionInfo.NO_BROKER) {
-            if (replicaSet.canDropOldReplicas(highWatermark)
+            if (completenessChanged) {
+                CodeProbes.recordHit("replication.completeness_proposed");
+                proposeIsr(info.isr(), List.of());
+            } else if (targetsComplete
+                    && replicaSet.canDropOldReplicas(highWatermark)
                     && !info.isReassignmentAwaitingRepair(replica.getId(), shard::findBroker)) {
                 proposer.proposeChange(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
+            } else if (releasePending
+                    && replicaSet.hasRequiredCopies(highWatermark)
+                    && !info.isReleaseAwaitingRepair(replica.getId(), shard::findBroker)) {
+                CodeProbes.recordHit("replication.release_proposed");
+                proposer.proposeChange(Action.RELEASE_REPLICAS, info.isr(), List.of());
             } else if (copyCountRaised && replicaSet.hasRequiredCopies(highWatermark)) {
                 proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }
-        return copyCountRaised || !info.targetReplicas().isEmpty();
+        return completenessChanged || targetsComplete || releasePending || copyCountRaised;
     }
 
-    private boolean isEligible(ReplicaProgress follower, Subscription subscription) {
+    private boolean hasCompletenessChanged(PartitionInfo info) {
+        for (ReplicaProgress member : replicaSet.getReplicas()) {
+            if (member.inIsr && member.complete != info.isComplete(member.brokerId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isEligible(ReplicaProgress follower) {
+        Subscription subscription = Objects.requireNonNull(follower.subscription);
         BrokerInfo broker = shard.findBroker(follower.brokerId);
         return broker != null
                 && broker.epoch() == subscription.brokerEpoch()

@@ -36,10 +36,22 @@ final class IsrProposer {
         return openProposal != null;
     }
 
+    /** Leaves the recorded completeness of the replicas as it is. */
     void proposeChange(Action action, List<Integer> isr, List<Admission> admissions) {
+        proposeChange(action, isr, admissions, null);
+    }
+
+    void proposeChange(
+            Action action, List<Integer> isr, List<Admission> admissions, @Nullable List<Integer> incompleteReplicas) {
         PartitionInfo info = replica.getInfo();
-        Proposal proposal =
-                new Proposal(replica.getId(), info.leaderEpoch(), info.partitionEpoch(), action, isr, admissions);
+        Proposal proposal = new Proposal(
+                replica.getId(),
+                info.leaderEpoch(),
+                info.partitionEpoch(),
+                action,
+                isr,
+                admissions,
+                incompleteReplicas);
         openProposal = proposal;
         sendProposal(proposal);
     }

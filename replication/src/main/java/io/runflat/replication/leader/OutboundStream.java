@@ -1,12 +1,16 @@
 package io.runflat.replication.leader;
 
+import static io.runflat.replication.leader.FollowerSession.MAX_CHUNK_BYTES;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
+import io.runflat.common.MalformedDataException;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
@@ -14,13 +18,23 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one partition's log to one follower, from the position of its subscription. */
-final class OutboundStream implements BatchSink {
-    /** One turn of a stream in its session's rotation. */
-    static final int MAX_CHUNK_BYTES = 256 * 1024;
-
+final class OutboundStream implements FollowerSession.Stream, BatchSink {
     private static final int MAX_LIVE_BACKLOG_CHUNKS = 8;
 
-    private final FollowerStreams owner;
+    /** The leader's reactions to its streams. A stream updates the follower's progress before it calls them. */
+    interface Listener {
+        void onFollowerReport(ReplicaProgress follower);
+
+        void onLogStartDurable(ReplicaProgress follower, long startOffset);
+
+        void onStreamLost();
+
+        /** A failed read or a changed report needs the leader's next tick. */
+        void requestTick();
+    }
+
+    private final Listener listener;
+    private final ReplicaState replica;
     private final FollowerSession session;
     private final ReplicaProgress follower;
     private final PartitionLog log;
@@ -40,15 +54,16 @@ final class OutboundStream implements BatchSink {
     private @Nullable ByteBuf currentMessage;
 
     OutboundStream(
-            FollowerStreams owner,
+            Listener listener,
             FollowerSession session,
             ReplicaProgress follower,
-            PartitionLog log,
+            ReplicaState replica,
             Subscription subscription) {
-        this.owner = owner;
+        this.listener = listener;
+        this.replica = replica;
         this.session = session;
         this.follower = follower;
-        this.log = log;
+        this.log = replica.getLog();
         this.id = subscription.streamId();
         this.sentEpoch = subscription.end().epoch();
         this.sentOffset = subscription.end().offset();
@@ -56,6 +71,14 @@ final class OutboundStream implements BatchSink {
 
     FollowerSession getSession() {
         return session;
+    }
+
+    int getFollowerId() {
+        return follower.brokerId;
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     void scheduleSend(int addedBytes) {
@@ -72,22 +95,41 @@ final class OutboundStream implements BatchSink {
     }
 
     /** Returns 0 while the opening or closing entry is due, so that no backlog delays it. */
-    long countUnsentRecords() {
+    @Override
+    public long countUnsentRecords() {
         return closed || !positionChecked ? 0 : log.getEndOffset() - Math.max(sentOffset, log.getStartOffset());
     }
 
-    void onReport(int partitionEpoch, long receivedOffset, long durableOffset) {
-        owner.onReport(follower, partitionEpoch, receivedOffset, durableOffset);
+    @Override
+    public void onReport(int partitionEpoch, long receivedOffset, long durableOffset, boolean complete) {
+        if (receivedOffset > log.getEndOffset() || durableOffset > receivedOffset) {
+            throw new MalformedDataException(
+                    "Broker " + follower.brokerId + " reported received offset " + receivedOffset
+                            + " and durable offset " + durableOffset + " for " + replica + ", which ends at "
+                            + log.getEndPosition());
+        }
+        follower.reportedPartitionEpoch = partitionEpoch;
+        follower.receivedOffset = receivedOffset;
+        follower.durableOffset = durableOffset;
+        if (follower.complete != complete) {
+            follower.complete = complete;
+            listener.requestTick();
+        }
+        listener.onFollowerReport(follower);
     }
 
-    void onLogStartDurable(long startOffset) {
-        owner.onLogStartDurable(follower, startOffset);
+    @Override
+    public void onLogStartDurable(long startOffset) {
+        listener.onLogStartDurable(follower, startOffset);
     }
 
-    /** The follower ended the stream, so it is not told. */
-    void onLost(boolean connectionClosed) {
+    @Override
+    public void onLost(boolean connectionClosed) {
         closed = true;
-        owner.onStreamLost(follower, connectionClosed);
+        follower.sessionKind = null;
+        // An ISR member also unsubscribes when it applies an election before this leader does.
+        follower.streamLost = connectionClosed;
+        listener.onStreamLost();
     }
 
     /** Ends the stream and tells the follower where to subscribe again. The log is not used afterwards. */
@@ -99,12 +141,12 @@ final class OutboundStream implements BatchSink {
 
     private void detachFromSession() {
         closed = true;
-        follower.stream = null;
+        follower.sessionKind = null;
         session.removeStream(id);
     }
 
-    /** Writes this stream's next entries, and queues the stream again if more can be sent at once. */
-    void writeEntries(ByteBuf message) {
+    @Override
+    public void writeEntries(ByteBuf message) {
         queued = false;
         if (closed) {
             if (nextSession != null) {
@@ -209,7 +251,7 @@ final class OutboundStream implements BatchSink {
             CodeProbes.recordHit("replication.moved_to_catch_up");
             close(SessionKind.CATCH_UP);
         } else if (status == ReadStatus.FAILED) {
-            owner.onReadFailed();
+            listener.requestTick();
         } else if (status == ReadStatus.OK && !atLogEnd) {
             scheduleSend(MAX_CHUNK_BYTES);
         }

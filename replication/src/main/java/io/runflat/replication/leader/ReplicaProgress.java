@@ -2,6 +2,7 @@ package io.runflat.replication.leader;
 
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
+import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class ReplicaProgress {
     long receivedOffset = BEFORE_MARKER;
     long durableOffset = BEFORE_MARKER;
     long durableStartOffset;
+    /** Whether its contiguous durable offset is {@link #durableOffset}: the replica has no absent range, even after a crash. */
+    boolean complete;
+
     int reportedPartitionEpoch = NOT_REPORTED;
 
     /** The latest subscription, which identifies the incarnation and directory behind the offsets. */
@@ -30,19 +34,25 @@ final class ReplicaProgress {
     /** The offset that must be durable before admission: it covers all that an earlier incarnation acknowledged. */
     long admissionOffset;
 
+    /** The session of the open stream, or null without one. */
     @Nullable
-    OutboundStream stream;
+    SessionKind sessionKind;
     /** Whether the stream ended because its connection closed. */
     boolean streamLost;
 
-    ReplicaProgress(int brokerId, long nowMs) {
+    ReplicaProgress(int brokerId, boolean complete, long nowMs) {
         this.brokerId = brokerId;
+        this.complete = complete;
         this.lag = new LagDetector(nowMs);
     }
 
     /** Returns whether the high watermark waits for this replica to receive the data. */
     boolean isRequired() {
         return inIsr || admissionPending;
+    }
+
+    boolean hasDurableCopy(long offset, boolean targetsOnly) {
+        return inIsr && durableOffset >= offset && (reassignmentTarget || !targetsOnly);
     }
 
     /** Subscriptions arrive on different connections, so an older one can follow a newer one. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * The first term lets any ISR member lead at once. The second puts committed data on k disks without waiting for the
  * slowest disk. An offset counts only once it includes the leader's epoch marker.
+ *
+ * <p>An incomplete replica counts for commits, since it has skipped only committed offsets. It does not count where a
+ * copy of all committed data is needed.
  */
 final class ReplicaSet {
     private List<ReplicaProgress> replicas = List.of();
@@ -41,7 +44,8 @@ final class ReplicaSet {
         List<ReplicaProgress> updated = new ArrayList<>();
         for (int brokerId : info.replicas()) {
             ReplicaProgress existing = findReplica(brokerId);
-            ReplicaProgress replica = existing != null ? existing : new ReplicaProgress(brokerId, nowMs);
+            ReplicaProgress replica =
+                    existing != null ? existing : new ReplicaProgress(brokerId, info.isComplete(brokerId), nowMs);
             replica.inIsr = info.isr().contains(brokerId);
             replica.admissionPending = false;
             replica.reassignmentTarget = info.targetReplicas().contains(brokerId);
@@ -74,11 +78,18 @@ final class ReplicaSet {
 
     /** Returns whether the reassignment's targets alone hold enough durable copies of all committed data. */
     boolean canDropOldReplicas(long highWatermark) {
-        return targetCopyCount > 0 && findDurableOffset(targetCopyCount, true) >= highWatermark;
+        return targetCopyCount > 0 && countFullCopies(highWatermark, true) >= targetCopyCount;
     }
 
+    /** Returns whether k ISR members hold all committed data durably. */
     boolean hasRequiredCopies(long highWatermark) {
-        return findDurableOffset(minInsyncReplicas, false) >= highWatermark;
+        return countFullCopies(highWatermark, false) >= minInsyncReplicas;
+    }
+
+    private long countFullCopies(long highWatermark, boolean targetsOnly) {
+        return replicas.stream()
+                .filter(replica -> replica.complete && replica.hasDurableCopy(highWatermark, targetsOnly))
+                .count();
     }
 
     /** Returns whether neither an election nor a recovery election can lower the log start below {@code offset}. */
@@ -108,8 +119,7 @@ final class ReplicaSet {
     private int countDurableCopies(long offset, boolean targetsOnly) {
         int copyCount = 0;
         for (int i = 0; i < replicas.size(); i++) {
-            ReplicaProgress replica = replicas.get(i);
-            if (replica.inIsr && replica.durableOffset >= offset && (replica.reassignmentTarget || !targetsOnly)) {
+            if (replicas.get(i).hasDurableCopy(offset, targetsOnly)) {
                 copyCount++;
             }
         }

@@ -19,6 +19,8 @@ public final class FollowerMessages {
     private static final byte REPORT = 2;
     private static final byte LOG_START_DURABLE = 3;
     private static final byte UNSUBSCRIBE = 4;
+    /** Since version 2. It has the fields of {@link #REPORT}. */
+    private static final byte INCOMPLETE_REPORT = 5;
 
     public interface Handler {
         /** {@code echoedTimeNanos} is the send time of the oldest leader message that was not answered before. */
@@ -26,8 +28,11 @@ public final class FollowerMessages {
 
         void onSubscribe(Subscription subscription);
 
-        /** {@code partitionEpoch} is the one that the follower had applied when it took these positions. */
-        void onReport(long streamId, int partitionEpoch, long receivedOffset, long durableOffset);
+        /**
+         * @param partitionEpoch the one that the follower had applied when it took these positions
+         * @param complete whether its contiguous durable offset is {@code durableOffset}, with no absent range above it
+         */
+        void onReport(long streamId, int partitionEpoch, long receivedOffset, long durableOffset, boolean complete);
 
         void onLogStartDurable(long streamId, long startOffset);
 
@@ -51,8 +56,13 @@ public final class FollowerMessages {
     }
 
     public static void writeReport(
-            ByteBuf message, long streamId, int partitionEpoch, long receivedOffset, long durableOffset) {
-        Fields.writeEntryHeader(message, REPORT, streamId)
+            ByteBuf message,
+            long streamId,
+            int partitionEpoch,
+            long receivedOffset,
+            long durableOffset,
+            boolean complete) {
+        Fields.writeEntryHeader(message, complete ? REPORT : INCOMPLETE_REPORT, streamId)
                 .writeInt(partitionEpoch)
                 .writeLong(receivedOffset)
                 .writeLong(durableOffset);
@@ -73,9 +83,10 @@ public final class FollowerMessages {
             byte type = message.readByte();
             long streamId = Fields.readLong(message);
             switch (type) {
-                case REPORT -> {
+                case REPORT, INCOMPLETE_REPORT -> {
                     Fields.requireBytes(message, REPORT_ENTRY_SIZE - Fields.ENTRY_HEADER_SIZE);
-                    handler.onReport(streamId, message.readInt(), message.readLong(), message.readLong());
+                    handler.onReport(
+                            streamId, message.readInt(), message.readLong(), message.readLong(), type == REPORT);
                 }
                 case SUBSCRIBE -> handler.onSubscribe(readSubscription(message, streamId));
                 case LOG_START_DURABLE -> handler.onLogStartDurable(streamId, Fields.readLong(message));
