@@ -82,7 +82,8 @@ public final class KafkaServer implements AutoCloseable {
                 new RequestHeap(Runtime.getRuntime().maxMemory() / DECODED_REQUEST_HEAP_DIVISOR));
     }
 
-    KafkaServer(
+    /** Starts no thread and reads no limit from the JVM, so that a simulation can run it. */
+    public KafkaServer(
             KafkaServerConfig config,
             Shards shards,
             ControllerChannel controller,

@@ -7,6 +7,7 @@ import io.runflat.simulator.check.DiskChecker;
 import io.runflat.simulator.check.HistoryChecker;
 import io.runflat.simulator.check.MetadataChecker;
 import io.runflat.simulator.check.ReplicaChecker;
+import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
@@ -54,9 +55,9 @@ public final class ClusterSimulator {
     private final FaultInjector faults;
     private final List<SimulatedClient> clients = new ArrayList<>();
 
-    private ClusterSimulator(SimulationScheduler scheduler) {
+    private ClusterSimulator(SimulationScheduler scheduler, @Nullable Scenario scenario) {
         this.scheduler = scheduler;
-        SimulationConfig config = SimulationConfig.drawConfig(scheduler.createRandom());
+        SimulationConfig config = SimulationConfig.drawConfig(scheduler.createRandom(), scenario);
         LOG.info("{}", config);
         this.cluster = new SimulatedCluster(scheduler, config);
         this.convergence = new ConvergenceChecker(cluster, history);
@@ -74,11 +75,16 @@ public final class ClusterSimulator {
         attachCheckers();
     }
 
-    /** Runs on the calling thread. Passes each log line to {@code traceSink}, unless that is null. */
-    public static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    /**
+     * Runs on the calling thread.
+     *
+     * @param scenario null to let the seed choose
+     * @param traceSink receives each log line, unless it is null
+     */
+    public static Result runSeed(long seed, @Nullable Scenario scenario, @Nullable Consumer<String> traceSink) {
         SimulationScheduler scheduler = new SimulationScheduler(seed);
         try (SimulationTrace _ = SimulationTrace.open(scheduler, traceSink)) {
-            ClusterSimulator simulator = new ClusterSimulator(scheduler);
+            ClusterSimulator simulator = new ClusterSimulator(scheduler, scenario);
             Throwable failure = null;
             try {
                 simulator.runPhases();

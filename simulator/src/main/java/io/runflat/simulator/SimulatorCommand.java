@@ -2,6 +2,7 @@ package io.runflat.simulator;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.ClusterSimulator.Result;
+import io.runflat.simulator.cluster.Scenario;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -10,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,6 +33,9 @@ public final class SimulatorCommand implements Callable<Integer> {
 
     @Option(names = "--threads", description = "The number of seeds that run at once (default: one per core).")
     private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--scenario", description = "One of ${COMPLETION-CANDIDATES} (default: drawn from each seed).")
+    private @Nullable Scenario scenario;
 
     @Option(names = "--trace", description = "Print the log of all nodes, clients and faults. Needs --count 1.")
     private boolean tracing;
@@ -54,8 +59,8 @@ public final class SimulatorCommand implements Callable<Integer> {
         Totals totals = new Totals();
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             List<Future<Result>> runs = LongStream.range(firstSeed, firstSeed + seedCount)
-                    .mapToObj(seed ->
-                            executor.submit(() -> ClusterSimulator.runSeed(seed, tracing ? output::println : null)))
+                    .mapToObj(seed -> executor.submit(
+                            () -> ClusterSimulator.runSeed(seed, scenario, tracing ? output::println : null)))
                     .toList();
             for (Future<Result> run : runs) {
                 Result result = run.get();

@@ -17,7 +17,7 @@ class ClusterSimulatorTest {
     void fixedSeedsKeepAllPromises() {
         List<Result> results = LongStream.rangeClosed(1, SEED_COUNT)
                 .parallel()
-                .mapToObj(seed -> ClusterSimulator.runSeed(seed, null))
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, null, null))
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
@@ -30,10 +30,10 @@ class ClusterSimulatorTest {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
 
-        Result untraced = ClusterSimulator.runSeed(seed, null);
+        Result untraced = ClusterSimulator.runSeed(seed, null, null);
 
-        assertThat(ClusterSimulator.runSeed(seed, firstTrace::add)).isEqualTo(untraced);
-        assertThat(ClusterSimulator.runSeed(seed, secondTrace::add)).isEqualTo(untraced);
+        assertThat(ClusterSimulator.runSeed(seed, null, firstTrace::add)).isEqualTo(untraced);
+        assertThat(ClusterSimulator.runSeed(seed, null, secondTrace::add)).isEqualTo(untraced);
         assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
     }
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A machine with disks that runs the production {@link BrokerNode}. Each start draws a new shard count. */
+/** A machine with disks that runs the production {@link BrokerNode} and its Kafka front end. Each start draws a new shard count. */
 public final class SimulatedBroker extends SimulatedMachine {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedBroker.class);
     private static final int MAX_DOWNTIME_MS = 2_000;
@@ -66,6 +66,7 @@ public final class SimulatedBroker extends SimulatedMachine {
     private UnaryOperator<ControllerChannel> channelDecorator = UnaryOperator.identity();
     private Consumer<Partition> replicaListener = _ -> {};
     private @Nullable BrokerNode node;
+    private @Nullable SimulatedListener clientListener;
     private long errorCountAtStart;
     private boolean shuttingDown;
     private boolean scrubbed;
@@ -166,7 +167,10 @@ public final class SimulatedBroker extends SimulatedMachine {
         }
         LOG.info("Shutting down {}", this);
         shuttingDown = true;
-        CompletableFuture<Void> stopped = stopping.handOverLeadership().thenCompose(_ -> stopping.close());
+        CompletableFuture<Void> stopped = stopping.handOverLeadership().thenCompose(_ -> {
+            Objects.requireNonNull(clientListener).close();
+            return stopping.close();
+        });
         for (Shard shard : stopping.getShards().getShards()) {
             // Queued completions may still hold buffers.
             stopped = stopped.thenRunAsync(() -> {}, shard.getLoop());
@@ -195,7 +199,7 @@ public final class SimulatedBroker extends SimulatedMachine {
                 getNodeId(),
                 SimulatedCluster.CLUSTER_ID,
                 null,
-                Map.of("CLIENT", getEndpoint()),
+                Map.of(SimulatedListener.NAME, getEndpoint()),
                 getEndpoint(),
                 shardLoops.size());
         BrokerEnvironment environment = new BrokerEnvironment(
@@ -209,7 +213,7 @@ public final class SimulatedBroker extends SimulatedMachine {
                 reason -> handleFailure(process, new IllegalStateException(reason)));
         BrokerNodeConfig config =
                 new BrokerNodeConfig(identity, cluster.getControllerEndpoints(), GROUP_CONFIG, TopicDefaults.STANDARD);
-        handleCompletion(BrokerNode.open(config, environment), this::registerNode);
+        handleCompletion(BrokerNode.open(config, environment), opened -> registerNode(opened, transport));
     }
 
     @Override
@@ -227,8 +231,9 @@ public final class SimulatedBroker extends SimulatedMachine {
         }
     }
 
-    private void registerNode(BrokerNode opened) {
+    private void registerNode(BrokerNode opened, Transport transport) {
         node = opened;
+        clientListener = new SimulatedListener(this, opened, transport);
         nodeListeners.forEach(listener -> listener.onNodeOpened(opened));
         for (Shard shard : opened.getShards().getShards()) {
             shard.getLoop().execute(() -> shard.addReplicaListener(replicaListener));

@@ -4,17 +4,22 @@ import io.runflat.controller.ControllerConfig;
 import io.runflat.storage.StorageConfig;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape, the load and the faults of one run. Leaving out a random subset of the faults reaches states that a run
  * with all of them would keep interrupting.
  *
+ * @param clientMemoryBytes each broker's budget for requests, and that for responses
+ * @param retentionMs {@code retention.ms} of the workload's topics; -1 is unlimited
  * @param faultIntervalMs the mean time between two faults
  * @param followUpProbability the probability that a further fault closely follows a change of the partitions
  * @param produceIntervalMs the mean time between two bursts of one producer
  */
 public record SimulationConfig(
+        Scenario scenario,
         int brokerCount,
         int maxShardCount,
         int directoryCount,
@@ -25,6 +30,8 @@ public record SimulationConfig(
         int maxBatchBytes,
         int maxNetworkDelayMicros,
         int writabilityLimit,
+        long clientMemoryBytes,
+        long retentionMs,
         long recoveryWaitMs,
         long witnessIntervalMs,
         boolean autoLeaderRebalance,
@@ -37,12 +44,15 @@ public record SimulationConfig(
     /** Longer than any run, so that a recovery election waits for every replica. */
     private static final long UNLIMITED_RECOVERY_WAIT_MS = 3_600_000;
 
-    public static SimulationConfig drawConfig(RandomGenerator random) {
+    /** A null {@code requiredScenario} leaves the scenario to {@code random}. */
+    public static SimulationConfig drawConfig(RandomGenerator random, @Nullable Scenario requiredScenario) {
+        Scenario scenario = Objects.requireNonNullElse(requiredScenario, Scenario.drawScenario(random));
         double faultProbability = Randomness.drawLogUniform(random, 12, 80) / 100.0;
         int topicCount = random.nextInt(1, 3);
-        boolean memoryPressure = random.nextInt(16) == 0;
+        boolean memoryPressure = random.nextInt(16) == 0 && !scenario.hasSingleFaults();
         int partitionsPerTopic = memoryPressure ? random.nextInt(8, 16) : random.nextInt(1, 4);
         return new SimulationConfig(
+                scenario,
                 random.nextInt(3, 6),
                 random.nextInt(1, 4),
                 random.nextInt(1, 3),
@@ -53,6 +63,10 @@ public record SimulationConfig(
                 memoryPressure ? random.nextInt(5_000, 12_000) : Randomness.drawLogUniform(random, 100, 6_000),
                 Randomness.drawLogUniform(random, 100, 5_000),
                 Randomness.drawLogUniform(random, 1 << 10, 1 << 20),
+                random.nextInt(8) == 0 && !scenario.hasSingleFaults()
+                        ? Randomness.drawLogUniform(random, 16 << 10, 256 << 10)
+                        : 64 << 20,
+                scenario == Scenario.TIME_RETENTION ? random.nextInt(2_000, 8_000) : -1,
                 random.nextBoolean()
                         ? UNLIMITED_RECOVERY_WAIT_MS
                         : Randomness.drawLogUniform(random, 100, (int) ControllerConfig.DEFAULT_RECOVERY_WAIT_MS),

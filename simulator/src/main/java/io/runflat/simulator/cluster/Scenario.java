@@ -1,0 +1,38 @@
+package io.runflat.simulator.cluster;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.random.RandomGenerator;
+
+/** Selects the faults of a run, and with them the promises that hold in addition to P1 to P6. */
+public enum Scenario {
+    /** A random subset of all fault types, which overlap. */
+    MIXED(10),
+    /** Like {@link #MIXED}, and franz-go producers restart their sequences without a new producer epoch. */
+    SEQUENCE_RESTARTS(0),
+    /** Like {@link #MIXED}, with a short {@code retention.ms}, arbitrary timestamps and one wrong clock. */
+    TIME_RETENTION(0),
+    /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
+    HANDOVERS(0),
+    /** One broker is cut off from the controllers only. No client waits for more than 5 s. */
+    CONTROLLER_ISOLATION(0);
+
+    private final int weight;
+
+    Scenario(int weight) {
+        this.weight = weight;
+    }
+
+    static Scenario drawScenario(RandomGenerator random) {
+        return Randomness.pickElement(
+                random,
+                Arrays.stream(values())
+                        .flatMap(scenario -> Collections.nCopies(scenario.weight, scenario).stream())
+                        .toList());
+    }
+
+    /** Such a run has one fault at a time, starting from a healthy cluster, and its clients have default timeouts. */
+    public boolean hasSingleFaults() {
+        return this == HANDOVERS || this == CONTROLLER_ISOLATION;
+    }
+}
