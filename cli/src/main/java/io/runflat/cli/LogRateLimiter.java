@@ -1,7 +1,9 @@
 package io.runflat.cli;
 
+import io.runflat.common.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** A token bucket for each kind of log event, so that a retrying client or peer cannot flood the log. Thread-safe. */
 final class LogRateLimiter {
@@ -15,17 +17,16 @@ final class LogRateLimiter {
     private static final int MAX_KIND_COUNT = 1_000;
 
     private static final class Bucket {
-        /** The time at which the bucket is full again. */
-        private long refillTimeMs = Long.MIN_VALUE;
+        /** A balance of zero admits one more event. */
+        private final TokenBucket tokens = new TokenBucket(1000.0 / INTERVAL_MS, BURST_COUNT - 1, 0);
 
         private long suppressedCount;
 
         synchronized long admitEvent(long nowMs) {
-            if (refillTimeMs > nowMs + (BURST_COUNT - 1) * INTERVAL_MS) {
+            if (!tokens.tryConsumeTokens(1, TimeUnit.MILLISECONDS.toNanos(nowMs))) {
                 suppressedCount++;
                 return SUPPRESSED;
             }
-            refillTimeMs = Math.max(refillTimeMs, nowMs) + INTERVAL_MS;
             long count = suppressedCount;
             suppressedCount = 0;
             return count;

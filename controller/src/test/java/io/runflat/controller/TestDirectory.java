@@ -3,6 +3,7 @@ package io.runflat.controller;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import java.nio.file.Path;
@@ -35,6 +36,11 @@ final class TestDirectory implements DataDirectory {
         copy.metadataVersion = metadataVersion;
         copy.durableSequence = durableSequence;
         return copy;
+    }
+
+    @Override
+    public BackgroundLimit getBackgroundLimit() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

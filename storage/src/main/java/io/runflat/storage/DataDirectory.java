@@ -38,6 +38,8 @@ public interface DataDirectory {
     /** The memory that cannot be evicted, which {@link StorageConfig.Memory#getPinnedLimitBytes} limits. */
     long getPinnedBytes();
 
+    BackgroundLimit getBackgroundLimit();
+
     /** The partitions whose logs have known {@link LogDamage damage}. */
     List<PartitionId> getDamagedPartitions();
 

@@ -37,12 +37,14 @@ public interface LogStore {
     /** Returns whether a leader may accept the first batch of a producer that its log does not know. */
     boolean hasProducerCapacity();
 
-    /** Returns whether the disk keeps up well enough to take more catch-up data beside the live traffic. */
-    boolean hasSpareBandwidth();
+    /** Runs {@code onGranted} on the shard's loop, never inline, when the directory's background budget covers the bytes. */
+    void requestBudget(WorkClass workClass, long sizeBytes, Runnable onGranted);
 
     /** The size of this shard's appends that are not yet durable. */
     long getUnsyncedBytes();
 
     /** The number of scrub passes over this shard's segments that this process has completed. */
     long getScrubPassCount();
+
+    boolean hasSpareBandwidth();
 }

@@ -31,13 +31,11 @@ final class DirectoryHealthTest {
         assertHealthStays(HEALTHY, 2_000);
         assertThat(log.getDurableOffset()).isZero();
         assertThat(storage.getStore(0).getUnsyncedBytes()).isEqualTo(1_000);
-        assertThat(storage.getStore(0).hasSpareBandwidth()).isFalse();
         storage.assertLogEndsWith(log, batches);
         storage.walLoop.setStalled(false);
         storage.backgroundLoop.setStalled(false);
         assertHealthStays(HEALTHY, 2_000);
         assertThat(log.getDurableOffset()).isEqualTo(2);
-        assertThat(storage.getStore(0).hasSpareBandwidth()).isTrue();
     }
 
     @Test

@@ -10,7 +10,7 @@ final class LaggingReaderTest {
 
     private final SimulatedStorage storage = new SimulatedStorage(1);
 
-    /** The log grows by 6 MB/s, so three readers need more than the pacer's fixed minimum of 8 MB/s. */
+    /** The log grows by 6 MB/s, so three readers need more than the budget's minimum of 8 MB/s. */
     @Test
     void threeReadersCatchUpWhileTheDelayStaysAboveItsTarget() {
         storage.config = StorageConfig.createDefault(1L << 30, 2L << 30).withMemoryBudget(8 << 20);

@@ -77,15 +77,16 @@ final class ScrubTest {
     }
 
     @Test
-    void yieldsToColdReadsButDoesNotStop() {
+    void scrubAndColdReadsAreChargedToTheirClassesOfTheBackgroundBudget() {
         PartitionLog log = storage.startDirectory().findLog(0);
-        long startMs = storage.scheduler.getNowMs();
-        for (int index = 0; storage.getStore(0).getScrubPassCount() == 0; index++) {
-            storage.readOnce(log, index * 37L % 300, 1, Unpooled.buffer());
-            storage.scheduler.runForMs(200);
-            assertThat(storage.scheduler.getNowMs() - startMs).isLessThan(12 * PASS_MS);
-        }
-        assertThat(storage.scheduler.getNowMs() - startMs).isGreaterThan(6 * PASS_MS);
+        waitForPasses(1);
+        assertThat(storage.directory.getBackgroundLimit().grantedBytes()).containsEntry(WorkClass.REPLAY, 0L);
+        assertThat(storage.directory.getBackgroundLimit().grantedBytes().get(WorkClass.SCRUB))
+                .isGreaterThanOrEqualTo(BATCH_SIZE * BATCH_COUNT / 2);
+
+        storage.readOnce(log, 0, 1, Unpooled.buffer());
+        assertThat(storage.directory.getBackgroundLimit().grantedBytes().get(WorkClass.REPLAY))
+                .isPositive();
     }
 
     /** Each process lives for a third of a pass. */

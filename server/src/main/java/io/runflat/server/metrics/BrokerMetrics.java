@@ -83,6 +83,13 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         for (DirectoryHealth state : DirectoryHealth.values()) {
             scrape.addFlag(Metric.DIRECTORY_STATE, state == health, path, state);
         }
+        directory.map(DataDirectory::getBackgroundLimit).ifPresent(limit -> {
+            scrape.addValue(
+                    Metric.DIRECTORY_BACKGROUND_LIMIT_BYTES_PER_SECOND, limit.bytesPerSecond(), path, limit.reason());
+            limit.grantedBytes()
+                    .forEach((workClass, byteCount) ->
+                            scrape.addValue(Metric.DIRECTORY_BACKGROUND_BYTES_TOTAL, byteCount, path, workClass));
+        });
         scrape.addValue(
                 Metric.DIRECTORY_DAMAGED_REPLICAS,
                 directory.map(open -> open.getDamagedPartitions().size()).orElse(0),

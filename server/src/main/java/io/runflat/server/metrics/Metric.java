@@ -70,6 +70,14 @@ enum Metric {
             "The part of the memory budget that cannot be evicted: data that a disk or a follower still needs.",
             "directory"),
     DIRECTORY_PINNED_LIMIT_BYTES(BROKER, GAUGE, "The pinned memory at which writes are refused.", "directory"),
+    DIRECTORY_BACKGROUND_LIMIT_BYTES_PER_SECOND(
+            BROKER,
+            GAUGE,
+            "The [budget](storage.md#background-work) for replays, catch-up, backfill and other background work. The `reason` is `no_live_traffic`, `demand`, `disk_delay`, `event_loop_delay` or `write_backlog`.",
+            "directory",
+            "reason"),
+    DIRECTORY_BACKGROUND_BYTES_TOTAL(
+            BROKER, COUNTER, "The use of that budget by each `class` of work.", "directory", "class"),
     STORAGE_DAMAGE_TOTAL(BROKER, COUNTER, "Detections of damaged or lost data.", "kind"),
     REPAIRED_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that were restored from another replica."),
     LOST_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that no replica could supply."),

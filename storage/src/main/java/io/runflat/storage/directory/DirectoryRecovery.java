@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
+import io.runflat.common.TokenBucket;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.DataDirectory;
@@ -14,7 +15,6 @@ import io.runflat.storage.checkpoint.CheckpointWriter;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
-import io.runflat.storage.io.ScrubPacer;
 import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.LogImage;
 import io.runflat.storage.log.LogReplayer;
@@ -237,7 +237,10 @@ public final class DirectoryRecovery {
                 segmentFiles,
                 segmentWriter,
                 createSegmentReader(),
-                new ScrubPacer(context),
+                new TokenBucket(
+                        context.config().scrub().bytesPerSecond(),
+                        context.config().segments().ioBytes() / 8.0,
+                        context.clock().getMonotonicNanos()),
                 new AtomicLong(highestLogId),
                 new AtomicLong());
         List<ShardLogStore> stores = new ArrayList<>();

@@ -6,6 +6,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.FileHandle;
+import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.checkpoint.CheckpointSummary;
@@ -105,6 +106,11 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public void addFailureListener(Runnable listener) {
         var _ = context.status().getFailure().whenComplete((_, _) -> listener.run());
+    }
+
+    @Override
+    public BackgroundLimit getBackgroundLimit() {
+        return context.budget().getLimit();
     }
 
     @Override

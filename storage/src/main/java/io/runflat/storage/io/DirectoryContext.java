@@ -14,18 +14,20 @@ public record DirectoryContext(
         Clock clock,
         DirectoryStatus status,
         IoScheduler scheduler,
+        BackgroundBudget budget,
         BackgroundQueue background) {
 
     public static DirectoryContext create(
             Path path, StorageConfig config, FileSystem fileSystem, EventLoop backgroundLoop) {
         Clock clock = backgroundLoop.getClock();
         DirectoryStatus status = new DirectoryStatus(path);
-        IoScheduler scheduler = new IoScheduler(clock, config.wal().minCommitIntervalNanos());
+        BackgroundBudget budget = new BackgroundBudget(clock);
+        IoScheduler scheduler = new IoScheduler(clock, config.wal().minCommitIntervalNanos(), budget);
         BackgroundQueue background = new BackgroundQueue(
                 new MonitoredLoop(backgroundLoop),
                 scheduler,
                 status,
                 config.timing().tickMs());
-        return new DirectoryContext(path, config, fileSystem, clock, status, scheduler, background);
+        return new DirectoryContext(path, config, fileSystem, clock, status, scheduler, budget, background);
     }
 }

@@ -2,20 +2,20 @@ package io.runflat.storage.io;
 
 import io.runflat.common.Clock;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.TokenBucket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Divides a volume of unknown speed between WAL commits, background writes and cold reads, in that order. Thread-safe.
+ * Paces the writes that live traffic needs on a volume of unknown speed: WAL commits, and the flushes and checkpoints that
+ * follow them. All other work has the {@link BackgroundBudget}. Thread-safe.
  *
- * <p>Rates are in cost units per second. An operation costs its size, but at least {@link #OPERATION_COST}, so one
- * number covers both a bandwidth cap and an IOPS cap. The only sign of a cap is a series of slow commits: it limits
- * the read rate or, without reads, lengthens the commit interval. Both relax over time. Replication hides one disk's
- * slow commits, so a few of them are the accepted cost of finding the cap.
+ * <p>An operation costs its size, but at least {@link #OPERATION_COST}, so one rate covers both a bandwidth cap and an
+ * IOPS cap. A series of slow commits that background work does not explain lengthens the commit interval for a while.
  */
 public final class IoScheduler {
     /** 250 MiB/s divided by 3,000 IOPS, the caps of a common cloud volume. */
-    private static final int OPERATION_COST = 85 * 1024;
+    static final int OPERATION_COST = 85 * 1024;
 
     private static final int OPERATIONS_PER_SYNC = 4;
     private static final double NANOS_PER_SECOND = 1e9;
@@ -29,13 +29,13 @@ public final class IoScheduler {
     /** One commit counts at most this much, since a single stall says nothing about a cap. */
     private static final long MAX_SLOW_SAMPLE_NANOS = 60_000_000;
 
-    private static final double REDUCED_SHARE = 0.7;
-    private static final double PLATEAU_SHARE = 0.9;
-    private static final double PLATEAU_SECONDS = 6;
-    private static final long WINDOW_NANOS = 500_000_000;
-    private static final double MIN_READ_RATE = 16e6;
+    private static final long MIN_BACKOFF_INTERVAL_NANOS = 500_000_000;
+    private static final double INTERVAL_RECOVERY_PER_SECOND = 0.05;
 
     private static final double MIN_WRITE_RATE = 48e6;
+    /** A write is charged when it ends, so this is credit for the time that it took. */
+    private static final double WRITE_BURST_BYTES = 512 * 1024;
+
     private static final double WRITE_RATE_PER_WAL_RATE = 1.5;
     private static final double MAX_INTERVAL_FACTOR = 4;
     private static final double MIN_COMMIT_RATE_FOR_BACKOFF = 200;
@@ -44,31 +44,27 @@ public final class IoScheduler {
 
     private final Clock clock;
     private final long minCommitIntervalNanos;
-    private final RateMeter commitCounts = new RateMeter();
-    private final RateMeter walCosts = new RateMeter();
-    private final RateMeter readCosts = new RateMeter();
-    private long windowStartNanos;
+    private final BackgroundBudget budget;
+    private final RateMeter commitCounts;
+    private final RateMeter walCosts;
+    private final TokenBucket writeBucket;
     private long lastSlowCommitNanos;
-    private long lastReductionNanos;
+    private long lastBackoffNanos;
     private double excessSlowNanos;
     private long writtenBytes;
-    private long limitStartNanos;
-    private long nextWriteNanos;
-    private long nextReadNanos;
-    private double intervalFactor = 1;
-    private double saturatingReadRate = Double.POSITIVE_INFINITY;
+    private double intervalFactorAtBackoff = 1;
     private double writePressure;
 
-    IoScheduler(Clock clock, long minCommitIntervalNanos) {
+    IoScheduler(Clock clock, long minCommitIntervalNanos, BackgroundBudget budget) {
         this.clock = clock;
         this.minCommitIntervalNanos = minCommitIntervalNanos;
+        this.budget = budget;
         long nowNanos = clock.getMonotonicNanos();
-        windowStartNanos = nowNanos;
+        commitCounts = new RateMeter(nowNanos);
+        walCosts = new RateMeter(nowNanos);
+        writeBucket = new TokenBucket(MIN_WRITE_RATE, WRITE_BURST_BYTES, nowNanos);
         lastSlowCommitNanos = nowNanos;
-        lastReductionNanos = nowNanos - WINDOW_NANOS;
-        limitStartNanos = nowNanos;
-        nextWriteNanos = nowNanos;
-        nextReadNanos = nowNanos;
+        lastBackoffNanos = nowNanos - MIN_BACKOFF_INTERVAL_NANOS;
     }
 
     /** Returns the minimum time from the start of this commit to the start of the next. */
@@ -79,10 +75,9 @@ public final class IoScheduler {
             recordSlowCommit(nowNanos, latencyNanos);
         }
         writtenBytes += sizeBytes;
-        advanceWindow(nowNanos);
-        commitCounts.addAmount(1);
-        walCosts.addAmount(Math.max(sizeBytes, OPERATION_COST));
-        return (long) (minCommitIntervalNanos * intervalFactor);
+        commitCounts.addAmount(1, nowNanos);
+        walCosts.addAmount(Math.max(sizeBytes, OPERATION_COST), nowNanos);
+        return (long) (minCommitIntervalNanos * getIntervalFactor(nowNanos));
     }
 
     /** At a {@code pressure} of 0 background writes slightly outpace the WAL; at 1 they are not paced. */
@@ -105,95 +100,36 @@ public final class IoScheduler {
         delayNextWrite((OPERATIONS_PER_SYNC + fileCount - 1) * OPERATION_COST);
     }
 
-    private void delayNextWrite(int cost) {
-        long nowNanos = clock.getMonotonicNanos();
-        advanceWindow(nowNanos);
-        double rate = Math.max(MIN_WRITE_RATE, WRITE_RATE_PER_WAL_RATE * walCosts.rate);
-        long durationNanos = (long) (cost / rate * NANOS_PER_SECOND * (1 - writePressure));
-        // The write has already taken some time, which counts toward its duration.
-        nextWriteNanos = Math.max(nextWriteNanos, nowNanos - durationNanos / 2) + durationNanos;
-    }
-
-    synchronized long getWriteDelayNanos() {
-        return Math.max(0, nextWriteNanos - clock.getMonotonicNanos());
-    }
-
-    /** Returns the time after which a read of {@code sizeBytes} may start. */
-    public synchronized long reserveRead(int sizeBytes) {
-        long nowNanos = clock.getMonotonicNanos();
-        advanceWindow(nowNanos);
-        int cost = Math.max(sizeBytes, OPERATION_COST);
-        readCosts.addAmount(cost);
-        double rate = getReadRateLimit(nowNanos);
-        long startNanos = Math.max(nextReadNanos, nowNanos);
-        nextReadNanos = startNanos + (long) (cost / rate * NANOS_PER_SECOND);
-        return startNanos - nowNanos;
-    }
-
-    synchronized boolean hasSlowCommitWithin(long periodNanos) {
-        return excessSlowNanos > 0 && clock.getMonotonicNanos() - lastSlowCommitNanos < periodNanos;
-    }
-
     private void recordSlowCommit(long nowNanos, long latencyNanos) {
         CodeProbes.recordHit("storage.slow_commit");
         double remainingNanos = Math.max(0, excessSlowNanos - TOLERATED_SLOW_SHARE * (nowNanos - lastSlowCommitNanos));
         lastSlowCommitNanos = nowNanos;
         excessSlowNanos =
                 Math.min(TOLERATED_SLOW_NANOS, remainingNanos + Math.min(latencyNanos, MAX_SLOW_SAMPLE_NANOS));
-        if (excessSlowNanos >= TOLERATED_SLOW_NANOS && nowNanos - lastReductionNanos >= WINDOW_NANOS) {
-            lastReductionNanos = nowNanos;
-            reduceRates(nowNanos);
+        if (excessSlowNanos >= TOLERATED_SLOW_NANOS
+                && nowNanos - lastBackoffNanos >= MIN_BACKOFF_INTERVAL_NANOS
+                && commitCounts.getRate(nowNanos) > MIN_COMMIT_RATE_FOR_BACKOFF
+                && budget.isAtMinimum()) {
+            intervalFactorAtBackoff = Math.min(MAX_INTERVAL_FACTOR, 1.5 * getIntervalFactor(nowNanos));
+            lastBackoffNanos = nowNanos;
         }
     }
 
-    private void reduceRates(long nowNanos) {
-        long elapsedNanos = nowNanos - windowStartNanos;
-        double readRate = readCosts.getPeakRate(elapsedNanos);
-        if (readRate > MIN_READ_RATE) {
-            saturatingReadRate = Math.min(getReadRateLimit(nowNanos), readRate);
-            limitStartNanos = nowNanos;
-            LOGGER.debug("Slow commits limit cold reads to {} bytes/s", (long) getReadRateLimit(nowNanos));
-        } else if (commitCounts.getPeakRate(elapsedNanos) > MIN_COMMIT_RATE_FOR_BACKOFF) {
-            intervalFactor = Math.min(MAX_INTERVAL_FACTOR, intervalFactor * 1.5);
-        }
+    private double getIntervalFactor(long nowNanos) {
+        return Math.max(
+                1,
+                intervalFactorAtBackoff
+                        - INTERVAL_RECOVERY_PER_SECOND * (nowNanos - lastBackoffNanos) / NANOS_PER_SECOND);
     }
 
-    /** A cubic curve, as in TCP CUBIC: it climbs quickly to a plateau below the saturating rate, then probes beyond it. */
-    private double getReadRateLimit(long nowNanos) {
-        double distance = (nowNanos - limitStartNanos) / NANOS_PER_SECOND / PLATEAU_SECONDS - 1;
-        double share = PLATEAU_SHARE + (PLATEAU_SHARE - REDUCED_SHARE) * distance * distance * distance;
-        return Math.max(MIN_READ_RATE, saturatingReadRate * share);
+    private void delayNextWrite(int cost) {
+        long nowNanos = clock.getMonotonicNanos();
+        double rate = Math.max(MIN_WRITE_RATE, WRITE_RATE_PER_WAL_RATE * walCosts.getRate(nowNanos));
+        writeBucket.setRate(rate, WRITE_BURST_BYTES, nowNanos);
+        writeBucket.consumeTokens(cost * (1 - writePressure), nowNanos);
     }
 
-    private void advanceWindow(long nowNanos) {
-        long elapsedNanos = nowNanos - windowStartNanos;
-        if (elapsedNanos >= WINDOW_NANOS) {
-            windowStartNanos = nowNanos;
-            commitCounts.endWindow(elapsedNanos);
-            walCosts.endWindow(elapsedNanos);
-            readCosts.endWindow(elapsedNanos);
-            intervalFactor = Math.max(1, intervalFactor - 0.05 * elapsedNanos / NANOS_PER_SECOND);
-        }
-    }
-
-    private static final class RateMeter {
-        private long amount;
-
-        /** Per second, in the last complete window. */
-        private double rate;
-
-        void addAmount(long value) {
-            amount += value;
-        }
-
-        void endWindow(long elapsedNanos) {
-            rate = amount * NANOS_PER_SECOND / elapsedNanos;
-            amount = 0;
-        }
-
-        /** The higher of the rates in the last and the current window. */
-        double getPeakRate(long elapsedNanos) {
-            return Math.max(rate, amount * NANOS_PER_SECOND / Math.max(elapsedNanos, WINDOW_NANOS / 2));
-        }
+    long getWriteDelayNanos() {
+        return writeBucket.getWaitNanos(clock.getMonotonicNanos());
     }
 }

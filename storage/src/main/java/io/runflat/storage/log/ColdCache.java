@@ -3,6 +3,7 @@ package io.runflat.storage.log;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.WorkClass;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.segment.ReadResult;
 import io.runflat.storage.segment.Segment;
@@ -27,9 +28,13 @@ final class ColdCache {
         final ColdLogReader owner;
         final Chunk chunk;
         final long endPosition;
+        /** See {@link ColdLogReader#startRead}. */
+        final long chargedPosition;
+
         private long lastUseMs;
 
-        Window(ColdLogReader owner, Chunk chunk, long endPosition) {
+        Window(ColdLogReader owner, Chunk chunk, long endPosition, long chargedPosition) {
+            this.chargedPosition = chargedPosition;
             this.owner = owner;
             this.chunk = chunk;
             this.endPosition = endPosition;
@@ -38,7 +43,6 @@ final class ColdCache {
 
     private final DirectoryServices services;
     private final EventLoop loop;
-    private final ColdReadPacer pacer;
     private final long capacityBytes;
 
     /** Both in order of last use. Consumed windows are evicted first. */
@@ -47,17 +51,15 @@ final class ColdCache {
     private final SequencedSet<Window> consumedWindows = new LinkedHashSet<>();
     private final Queue<Runnable> queuedQueries = new ArrayDeque<>();
     private int runningCount;
-    private boolean waitingForPacer;
-    /** The sum, over queued and running queries, of their log's append rate. */
-    private long pendingGrowthRate;
+    /** Queries that wait for the background budget. */
+    private int waitingCount;
 
     private long usedBytes;
     private long tickTimeMs;
 
-    ColdCache(DirectoryServices services, EventLoop loop, ColdReadPacer pacer, long capacityBytes) {
+    ColdCache(DirectoryServices services, EventLoop loop, long capacityBytes) {
         this.services = services;
         this.loop = loop;
-        this.pacer = pacer;
         this.capacityBytes = capacityBytes;
         this.tickTimeMs = loop.getClock().getMonotonicMs();
     }
@@ -72,7 +74,7 @@ final class ColdCache {
 
     int getReadAheadBytes() {
         int maxBytes = services.context().config().segments().ioBytes();
-        long readerCount = activeWindows.size() + queuedQueries.size() + runningCount + 1L;
+        long readerCount = activeWindows.size() + waitingCount + queuedQueries.size() + runningCount + 1L;
         return Math.clamp(capacityBytes / 2 / readerCount, maxBytes / 64, maxBytes);
     }
 
@@ -80,16 +82,20 @@ final class ColdCache {
     void submitQuery(
             Segment segment,
             EpochHistory epochs,
-            long growthRate,
+            long costBytes,
             Supplier<SegmentQuery> query,
             Consumer<ReadResult> callback) {
-        services.scrubPacer().recordForegroundRead();
-        pendingGrowthRate += growthRate;
-        queuedQueries.add(() -> startQuery(segment, epochs, query.get(), result -> {
-            pendingGrowthRate -= growthRate;
-            callback.accept(result);
-        }));
-        startQueuedQueries();
+        waitingCount++;
+        Runnable enqueueQuery = () -> {
+            waitingCount--;
+            queuedQueries.add(() -> startQuery(segment, epochs, query.get(), callback));
+            startQueuedQueries();
+        };
+        if (costBytes > 0) {
+            services.context().budget().requestBytes(WorkClass.REPLAY, costBytes, () -> loop.execute(enqueueQuery));
+        } else {
+            enqueueQuery.run();
+        }
     }
 
     /** Never evicts the new window, even if it exceeds the capacity. */
@@ -132,25 +138,13 @@ final class ColdCache {
     }
 
     private void startQueuedQueries() {
-        while (!waitingForPacer && runningCount < MAX_RUNNING_QUERIES && !queuedQueries.isEmpty()) {
-            long waitNanos = pacer.getWaitNanos();
-            if (waitNanos == 0) {
-                queuedQueries.remove().run();
-            } else {
-                waitingForPacer = true;
-                loop.scheduleNanos(waitNanos, () -> {
-                    waitingForPacer = false;
-                    startQueuedQueries();
-                });
-            }
+        while (runningCount < MAX_RUNNING_QUERIES && !queuedQueries.isEmpty()) {
+            queuedQueries.remove().run();
         }
     }
 
     private void startQuery(Segment segment, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
         runningCount++;
-        if (query instanceof SegmentQuery.ReadBatches read) {
-            pacer.recordRead(Math.min(read.sizeBytes(), segment.batchBytes()), pendingGrowthRate);
-        }
         services.segmentReader()
                 .submitQuery(
                         segment,

@@ -3,6 +3,7 @@ package io.runflat.storage.log;
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.io.BackgroundBudget;
 import io.runflat.storage.log.ColdCache.Window;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.segment.ReadResult;
@@ -21,19 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One log's access to its segments: windows and reads in flight. Owned by the shard's event loop. */
 final class ColdLogReader {
+    private static final int MAX_FREE_READS = 8;
+
     private final WalBackedLog log;
     private final ColdCache cache;
     private final NavigableMap<Long, Window> windowsByBaseOffset = new TreeMap<>();
     private final Set<Long> loadingOffsets = new HashSet<>();
-    private long growthStartMs;
-    private long growthStartPosition;
-    private long growthRate;
 
     ColdLogReader(WalBackedLog log, ColdCache cache) {
         this.log = log;
         this.cache = cache;
-        this.growthStartMs = cache.getLoop().getClock().getMonotonicMs();
-        this.growthStartPosition = log.state.tail.getEndPosition();
     }
 
     @Nullable
@@ -54,6 +52,10 @@ final class ColdLogReader {
         }
     }
 
+    /**
+     * Keeping pace with the log's growth is live traffic, so every sequential reader catches up: only the rest of a read
+     * is charged to the background budget. Its window records up to which tail position the growth was deducted.
+     */
     ReadStatus startRead(long offset) {
         Segment segment = log.state.segments.findSegment(offset);
         if (segment == null || cache.getServices().context().status().isStopped()) {
@@ -65,19 +67,35 @@ final class ColdLogReader {
         }
         if (loadingOffsets.add(offset)) {
             CodeProbes.recordHit("storage.cold_read");
-            long positionHint = findPositionHint(segment, offset);
+            Window previous = findPreviousWindow(offset);
+            long positionHint = previous != null && offset > segment.baseOffset()
+                    ? previous.endPosition
+                    : SegmentQuery.UNKNOWN_POSITION;
+            int sizeBytes = cache.getReadAheadBytes();
+            long costBytes = BackgroundBudget.computeOperationCost(Math.min(sizeBytes, segment.batchBytes()));
+            long tailPosition = log.state.tail.getEndPosition();
+            long growthBytes = previous == null
+                    ? 0
+                    : Math.clamp(tailPosition - previous.chargedPosition, 0, MAX_FREE_READS * costBytes);
+            long chargedPosition = tailPosition - Math.max(0, growthBytes - costBytes);
             submitQuery(
                     segment,
-                    () -> new SegmentQuery.ReadBatches(offset, positionHint, cache.getReadAheadBytes()),
-                    result -> completeRead(offset, result));
+                    costBytes - growthBytes,
+                    () -> new SegmentQuery.ReadBatches(offset, positionHint, sizeBytes),
+                    result -> completeRead(offset, chargedPosition, result));
         }
         return ReadStatus.PENDING;
     }
 
     /** Reports corruption to the listener. The result is {@code Unavailable} if the log's data was discarded meanwhile. */
     void submitQuery(Segment segment, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
+        submitQuery(segment, BackgroundBudget.computeOperationCost(2L * segment.indexIntervalBytes()), query, callback);
+    }
+
+    private void submitQuery(
+            Segment segment, long costBytes, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
         int generation = log.getGeneration();
-        cache.submitQuery(segment, log.state.epochs.createCopy(), measureGrowthRate(), query, result -> {
+        cache.submitQuery(segment, log.state.epochs.createCopy(), costBytes, query, result -> {
             if (generation != log.getGeneration()) {
                 if (result instanceof ReadResult.Batches batches) {
                     batches.chunk().releaseBuffer();
@@ -100,33 +118,19 @@ final class ColdLogReader {
         windowsByBaseOffset.remove(window.chunk.getBaseOffset());
     }
 
-    /** Returns the log's append rate in bytes per second, over a period of at least a second. */
-    private long measureGrowthRate() {
-        long elapsedMs = cache.getLoop().getClock().getMonotonicMs() - growthStartMs;
-        if (elapsedMs >= 1000) {
-            long position = log.state.tail.getEndPosition();
-            growthRate = 1000 * Math.max(0, position - growthStartPosition) / elapsedMs;
-            growthStartMs += elapsedMs;
-            growthStartPosition = position;
-        }
-        return growthRate;
-    }
-
-    private long findPositionHint(Segment segment, long offset) {
+    private @Nullable Window findPreviousWindow(long offset) {
         Map.Entry<Long, Window> previous = windowsByBaseOffset.lowerEntry(offset);
-        boolean isSequential =
-                previous != null && previous.getValue().chunk.getEndOffset() == offset && offset > segment.baseOffset();
-        return previous != null && isSequential ? previous.getValue().endPosition : SegmentQuery.UNKNOWN_POSITION;
+        return previous != null && previous.getValue().chunk.getEndOffset() == offset ? previous.getValue() : null;
     }
 
-    private void completeRead(long offset, ReadResult result) {
+    private void completeRead(long offset, long chargedPosition, ReadResult result) {
         loadingOffsets.remove(offset);
         if (result instanceof ReadResult.Batches(Chunk chunk, long endPosition)) {
             Window replaced = windowsByBaseOffset.get(chunk.getBaseOffset());
             if (replaced != null) {
                 cache.removeWindow(replaced);
             }
-            Window window = new Window(this, chunk, endPosition);
+            Window window = new Window(this, chunk, endPosition, chargedPosition);
             cache.addWindow(window);
             windowsByBaseOffset.put(chunk.getBaseOffset(), window);
         }

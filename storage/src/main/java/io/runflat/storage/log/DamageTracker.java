@@ -10,6 +10,7 @@ import io.runflat.storage.LogDamage;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.WorkClass;
 import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.io.IoTask;
 import io.runflat.storage.memory.Chunk;
@@ -116,8 +117,8 @@ final class DamageTracker implements LogDamage {
                 state.getFirstBatchOffset(),
                 lost == null ? Long.MAX_VALUE : lost.startOffset());
         EpochHistory epochs = state.epochs.createCopy();
-        // Paced like catch-up, so that flushes keep their rate. A repair writes the batches and reads them back.
-        long delayNanos = store.services.context().scheduler().reserveRead(2 * batches.readableBytes());
+        // A repair writes the batches and reads them back.
+        int costBytes = 2 * batches.readableBytes();
         repairRunning = true;
         IoTask task = createRewriteTask(segment, writer -> writer.repairSegment(segment, epochs, patch), _ -> {
             repairRunning = false;
@@ -125,8 +126,13 @@ final class DamageTracker implements LogDamage {
             onFinished.run();
         });
         // The repair may replace data below the first batch offset, so that offset must survive a crash first.
-        store.submitter.submitBarrier(
-                () -> store.services.context().background().submitTask(delayNanos, task));
+        store.submitter.submitBarrier(() -> store.services
+                .context()
+                .budget()
+                .requestOperation(
+                        WorkClass.BACKFILL,
+                        costBytes,
+                        () -> store.services.context().background().submitTask(0, task)));
     }
 
     /** Returns the status of a read that needs the segment at {@code offset}, or null if no damage is known there. */

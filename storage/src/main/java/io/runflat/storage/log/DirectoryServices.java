@@ -1,7 +1,7 @@
 package io.runflat.storage.log;
 
+import io.runflat.common.TokenBucket;
 import io.runflat.storage.io.DirectoryContext;
-import io.runflat.storage.io.ScrubPacer;
 import io.runflat.storage.segment.SegmentFiles;
 import io.runflat.storage.segment.SegmentReader;
 import io.runflat.storage.segment.SegmentWriter;
@@ -17,6 +17,6 @@ public record DirectoryServices(
         SegmentFiles segmentFiles,
         SegmentWriter segmentWriter,
         SegmentReader segmentReader,
-        ScrubPacer scrubPacer,
+        TokenBucket scrubRate,
         AtomicLong highestLogId,
         AtomicLong producerCount) {}

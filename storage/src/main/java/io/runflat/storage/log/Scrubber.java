@@ -3,6 +3,7 @@ package io.runflat.storage.log;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.WorkClass;
 import io.runflat.storage.io.DirectoryStatus;
 import io.runflat.storage.segment.IndexEntry;
 import io.runflat.storage.segment.ReadResult;
@@ -172,11 +173,22 @@ final class Scrubber {
                 readBytes = verified.readBytes();
                 advanceCursor(segment, verified);
             }
-            long delayNanos = store.services.scrubPacer().recordRead(readBytes, !store.hasSpareBandwidth());
-            store.loop.scheduleNanos(delayNanos, () -> {
-                stepRunning = false;
-                Scrubber.this.startStep();
-            });
+            // The minimum keeps small segments from turning the configured byte rate into a high operation rate.
+            long delayNanos = store.services
+                    .scrubRate()
+                    .consumeTokens(
+                            Math.max(readBytes, store.config.segments().ioBytes() / 8),
+                            store.loop.getClock().getMonotonicNanos());
+            store.services
+                    .context()
+                    .budget()
+                    .requestOperation(
+                            WorkClass.SCRUB,
+                            readBytes,
+                            () -> store.loop.scheduleNanos(delayNanos, () -> {
+                                stepRunning = false;
+                                Scrubber.this.startStep();
+                            }));
         }
 
         private void advanceCursor(Segment segment, ReadResult.Verified verified) {

@@ -10,6 +10,8 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.StorageConfig;
+import io.runflat.storage.WorkClass;
+import io.runflat.storage.io.DelayProbe;
 import io.runflat.storage.io.DirectoryStatus;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.segment.Segment;
@@ -26,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The logs of one shard and their periodic maintenance. Owned by the shard's event loop, except where noted. */
 public final class ShardLogStore implements LogStore {
-    private static final long SLOW_WAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long RECENT_APPEND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final DirectoryServices services;
@@ -39,7 +40,7 @@ public final class ShardLogStore implements LogStore {
     final Scrubber scrubber;
 
     private final DirectoryStatus status;
-    private final ColdReadPacer coldReadPacer;
+    private final DelayProbe delayProbe;
     private final ProducerExpirer producerExpirer;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
 
@@ -63,11 +64,11 @@ public final class ShardLogStore implements LogStore {
         this.memory = memory;
         this.submitter = new WalSubmitter(loop, services.walWriter());
         this.flusher = new SegmentFlusher(this, config);
-        this.coldReadPacer = new ColdReadPacer(loop, submitter::getStallNanos);
+        this.delayProbe =
+                new DelayProbe(services.context().budget(), loop, submitter::getStallNanos, this::hasWriteBacklog);
         this.coldCache = new ColdCache(
                 services,
                 loop,
-                coldReadPacer,
                 config.memory().getColdCacheBytes() / memory.getBudget().getShardCount());
         this.tickTimeMs = loop.getClock().getMonotonicMs();
         this.lastRetentionMs = tickTimeMs;
@@ -135,11 +136,8 @@ public final class ShardLogStore implements LogStore {
     }
 
     @Override
-    public boolean hasSpareBandwidth() {
-        return status.getHealth() == DirectoryHealth.HEALTHY
-                && isBacklogBelow(config.memory().getPinnedLimitBytes() / 5 * 2)
-                && services.walFiles().getLiveFraction() < 0.8
-                && submitter.getStallNanos(loop.getClock().getMonotonicNanos()) < SLOW_WAL_NANOS;
+    public void requestBudget(WorkClass workClass, long sizeBytes, Runnable onGranted) {
+        services.context().budget().requestBytes(workClass, sizeBytes, () -> loop.execute(onGranted));
     }
 
     @Override
@@ -216,6 +214,12 @@ public final class ShardLogStore implements LogStore {
         }
     }
 
+    private boolean hasWriteBacklog() {
+        return status.getHealth() == DirectoryHealth.DEGRADED
+                || !isBacklogBelow(config.memory().getPinnedLimitBytes() / 5 * 2)
+                || services.walFiles().getLiveFraction() >= 0.8;
+    }
+
     /** Counts all pinned memory, unless none of this shard's waits for the disk: then waiting would release nothing. */
     private boolean isBacklogBelow(long limitBytes) {
         return memory.getBudget().getPinnedBytes() < limitBytes
@@ -224,7 +228,7 @@ public final class ShardLogStore implements LogStore {
 
     private void runTick() {
         if (status.isStopped()) {
-            coldReadPacer.setAppending(false);
+            delayProbe.setAppending(false);
             return;
         }
         loop.scheduleMs(config.timing().tickMs(), this::runTick);
@@ -233,7 +237,7 @@ public final class ShardLogStore implements LogStore {
         backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
         memory.evictExcess();
         coldCache.expireWindows(tickTimeMs);
-        coldReadPacer.setAppending(submitter.hasSubmittedWithin(RECENT_APPEND_NANOS));
+        delayProbe.setAppending(submitter.hasSubmittedWithin(RECENT_APPEND_NANOS));
         flusher.relieveMemory(logs.values());
         scrubber.runTick();
         if (tickTimeMs - lastRetentionMs >= config.timing().retentionCheckMs()) {
@@ -258,5 +262,10 @@ public final class ShardLogStore implements LogStore {
             CodeProbes.recordHit("storage.deletion_before_durable");
             pendingDeletions.forEach(services.segmentFiles()::deleteSegments);
         }
+    }
+
+    @Override
+    public boolean hasSpareBandwidth() {
+        return !hasWriteBacklog();
     }
 }

@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs paced queries on the read loops. A file is open only during a query. Thread-safe. */
+/** Runs queries on the read loops. Callers first get their cost from the background budget. A file is open only during a query. Thread-safe. */
 public final class SegmentReader {
     private final DirectoryContext context;
     private final MemoryBudget budget;
@@ -47,8 +47,7 @@ public final class SegmentReader {
                         context.config().segments().ioBytes());
         };
         ReadBuffer buffer = findLeastBusyBuffer();
-        long delayNanos = context.scheduler().reserveRead((int) Math.min(readBytes, segment.batchBytes()));
-        buffer.getLoop().submitTask(delayNanos, () -> {
+        buffer.getLoop().submitTask(0, () -> {
             ReadResult result = new ReadResult.Unavailable();
             if (!context.status().isStopped()) {
                 try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, buffer, readBytes)) {

@@ -1,0 +1,35 @@
+# One budget for background work
+
+## Problem
+
+A catch-up byte passed five limiters: a CUBIC curve on slow commits, a function of the event loop's delay, a share of loop time,
+a test of spare bandwidth and a memory limit. The scrub had a sixth. None was exported, so nobody could say which one slowed a
+rebuild. Backfill and compaction would each have needed another.
+
+## Design
+
+One token bucket per directory, weighted fair queueing between classes, and one signal: the delay of live traffic, as
+[cold-read-pacing.md](cold-read-pacing.md) defined it.
+
+- **One signal for both kinds of limit.** A capped volume shows no delay until it pauses for 50 to 100 ms; a busy core shows a small, steady
+  one. The excess over the target is integrated (a CUSUM), and either fills the same threshold. The old code needed a controller for each.
+- **The baseline.** The earlier pacer avoided an integrating controller because it sinks to its minimum where the delay is always high. Here
+  a delay that persists at the minimum rate becomes the baseline, so the rate recovers. The old baseline moved only while idle, which a backfill of hours never is.
+- **No floor per reader.** The old minimum was 1.5 times the growth of each waiting reader's log. Now a read is charged only for the bytes by which it reduces the lag.
+  Catch-up uses the same rule, from the high watermark in each message.
+- **Waiting happens outside the I/O loops.** A paced read used to count as pending I/O, so a long queue looked like a stalled disk.
+- The memory limit for replicas outside the ISR stays. It bounds bytes in memory, and is not a rate.
+
+## Parameters
+
+A model volume: a token bucket that pauses all I/O when it is empty. 300 s each; the share of time paused, and of the spare bandwidth used.
+
+| Threshold, drop to, plateau, seconds | 262 MB/s, 100 ms burst, 50 ms pause | 262 MB/s, 1 s burst, 100 ms pause |
+|---|---|---|
+| 0.3, 82%, 95%, 4 | 7.6%, 1.00 | 2.2%, 1.01 |
+| 0.2, 82%, 95%, 4 | 0.9%, 1.00 | 2.2%, 1.01 |
+| 0.2, 80%, 90%, 6 | 0.5%, 0.96 | 1.3%, 1.00 |
+| 0.2, 80%, 92%, 8 | 0.4%, 0.97 | 1.1%, 1.01 |
+
+The first threshold missed a single pause of 50 ms. Bandwidth was never the scarce side, so the product has 0.2, 78%, 89% and 9 s, with which
+`BackgroundBudgetTest` requires less than 1% paused and more than 80% used.

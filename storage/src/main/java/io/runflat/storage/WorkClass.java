@@ -1,0 +1,25 @@
+package io.runflat.storage;
+
+/** The kinds of background work on a data directory. Those that wait share its budget in proportion to their weights. */
+public enum WorkClass {
+    /** Catch-up of a replica without which its partition refuses writes. It never waits, and the others yield to it. */
+    NEEDED_CATCH_UP(1),
+    /** Appends of a replica that is behind its leader. */
+    CATCH_UP(16),
+    /** Segment reads for consumers and followers, and timestamp lookups. */
+    REPLAY(8),
+    /** Copying absent and corrupt ranges, on the source and on the destination. */
+    BACKFILL(4),
+    COMPACTION(2),
+    SCRUB(1);
+
+    private final int weight;
+
+    WorkClass(int weight) {
+        this.weight = weight;
+    }
+
+    public int getWeight() {
+        return weight;
+    }
+}

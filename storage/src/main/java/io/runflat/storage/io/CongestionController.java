@@ -1,0 +1,122 @@
+package io.runflat.storage.io;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.storage.BackgroundLimit.Reason;
+
+/**
+ * Finds the rate of background work at which live traffic is not delayed, on a volume and cores of unknown speed. Guarded
+ * by its {@link BackgroundBudget}.
+ *
+ * <p>The one signal is the delay of live traffic. Its excess over a target accumulates, so a volume that pauses at its cap
+ * and a core that is a little too busy both cause a reduction. The limit then follows a cubic curve, as in TCP CUBIC: it
+ * returns quickly to just below the rate that was too high, and probes beyond it slowly. See journal/background-budget.md.
+ */
+final class CongestionController {
+    static final double MIN_RATE = 8e6;
+    /** Work that starts after an idle period gets this rate, and then a multiple of what it uses. */
+    private static final double INITIAL_RATE = 48e6;
+
+    private static final double LIMIT_PER_USED_RATE = 2.5;
+
+    /** A record waits for an event loop about this many times for each wait for a WAL. */
+    private static final int LOOP_WAITS_PER_WAL_WAIT = 4;
+    /** Bounds the effect of one pause or stall. */
+    private static final double MAX_DELAY_MS = 10;
+    /** The delay that background work may add to the baseline: the higher of the two. */
+    private static final double ADDED_DELAY_MS = 0.8;
+
+    private static final double ADDED_DELAY_PER_BASELINE = 0.25;
+    /** In ms of delay times seconds: 0.2 s at 1 ms above the target, or one pause of the disk of about 45 ms. */
+    private static final double MAX_EXCESS = 0.2;
+
+    private static final double DELAY_TIME_CONSTANT_SECONDS = 1;
+    private static final double MIN_REDUCTION_INTERVAL_SECONDS = 0.25;
+    /** Another reduction within this time means that the last was far too small. */
+    private static final double REPEATED_REDUCTION_SECONDS = 0.75;
+
+    private static final double REPEATED_REDUCTION_FACTOR = 0.8;
+    private static final double REDUCED_SHARE = 0.78;
+    private static final double PLATEAU_SHARE = 0.89;
+    private static final double PLATEAU_SECONDS = 9;
+
+    private final RateMeter usedRate;
+    private double averageDelayMs;
+    /** The average delay while there is next to no background work. */
+    private double baselineDelayMs;
+
+    private double excess;
+    /** Positive if the WAL caused more of the excess than the event loops. */
+    private double walExcessLead;
+
+    private double congestedRate = Double.POSITIVE_INFINITY;
+    private long reductionNanos;
+    private Reason reductionReason = Reason.DEMAND;
+
+    CongestionController(long nowNanos) {
+        this.usedRate = new RateMeter(nowNanos);
+        this.reductionNanos = nowNanos;
+    }
+
+    void recordWork(long cost, long nowNanos) {
+        usedRate.addAmount(cost, nowNanos);
+    }
+
+    /** Returns whether so little background work runs that it cannot be the cause of a delay. */
+    boolean isIdle(long nowNanos) {
+        return usedRate.getRate(nowNanos) < MIN_RATE / 2;
+    }
+
+    boolean isAtMinimum(long nowNanos) {
+        return usedRate.getRate(nowNanos) < 1.5 * MIN_RATE;
+    }
+
+    /** @param weightSeconds the time that the sample stands for */
+    void recordDelay(long loopDelayNanos, long walWaitNanos, double weightSeconds, long nowNanos) {
+        double loopDelayMs = loopDelayNanos / 1e6;
+        double walDelayMs = walWaitNanos / 1e6 / LOOP_WAITS_PER_WAL_WAIT;
+        double delayMs = Math.clamp(loopDelayMs + walDelayMs, 0, MAX_DELAY_MS);
+        double gain = Math.min(1, weightSeconds / DELAY_TIME_CONSTANT_SECONDS);
+        averageDelayMs += gain * (delayMs - averageDelayMs);
+        // A delay that persists at the minimum rate has another cause, such as more live traffic.
+        if (averageDelayMs < baselineDelayMs || isAtMinimum(nowNanos)) {
+            baselineDelayMs += gain / 2 * (averageDelayMs - baselineDelayMs);
+        }
+        double targetMs = baselineDelayMs + Math.max(ADDED_DELAY_MS, ADDED_DELAY_PER_BASELINE * baselineDelayMs);
+        excess = isIdle(nowNanos) ? 0 : Math.clamp(excess + (delayMs - targetMs) * weightSeconds, 0, MAX_EXCESS);
+        walExcessLead = excess == 0 ? 0 : walExcessLead + walDelayMs - loopDelayMs;
+        if (excess == MAX_EXCESS) {
+            reduceLimit(walExcessLead > 0 ? Reason.DISK_DELAY : Reason.EVENT_LOOP_DELAY, nowNanos);
+            excess = 0;
+        }
+    }
+
+    void reduceLimit(Reason reason, long nowNanos) {
+        double elapsedSeconds = (nowNanos - reductionNanos) / 1e9;
+        if (elapsedSeconds >= MIN_REDUCTION_INTERVAL_SECONDS && !isIdle(nowNanos)) {
+            CodeProbes.recordHit("storage.background_limit_reduced");
+            double rate = Math.min(getLimit(nowNanos), usedRate.getRate(nowNanos) / REDUCED_SHARE);
+            double factor = elapsedSeconds < REPEATED_REDUCTION_SECONDS ? REPEATED_REDUCTION_FACTOR : 1;
+            congestedRate = Math.max(MIN_RATE, factor * rate);
+            reductionNanos = nowNanos;
+            reductionReason = reason;
+        }
+    }
+
+    double getLimit(long nowNanos) {
+        return Math.min(getCongestionLimit(nowNanos), getDemandLimit(nowNanos));
+    }
+
+    Reason getReason(long nowNanos) {
+        return getCongestionLimit(nowNanos) < getDemandLimit(nowNanos) ? reductionReason : Reason.DEMAND;
+    }
+
+    private double getCongestionLimit(long nowNanos) {
+        double distance = (nowNanos - reductionNanos) / 1e9 / PLATEAU_SECONDS - 1;
+        double share = PLATEAU_SHARE + (PLATEAU_SHARE - REDUCED_SHARE) * distance * distance * distance;
+        return Math.max(MIN_RATE, congestedRate * share);
+    }
+
+    private double getDemandLimit(long nowNanos) {
+        return Math.max(INITIAL_RATE, LIMIT_PER_USED_RATE * usedRate.getRate(nowNanos));
+    }
+}
