@@ -31,5 +31,9 @@ A model volume: a token bucket that pauses all I/O when it is empty. 300 s each;
 | 0.2, 80%, 90%, 6 | 0.5%, 0.96 | 1.3%, 1.00 |
 | 0.2, 80%, 92%, 8 | 0.4%, 0.97 | 1.1%, 1.01 |
 
-The first threshold missed a single pause of 50 ms. Bandwidth was never the scarce side, so the product has 0.2, 78%, 89% and 9 s, with which
+The first threshold missed a single pause of 50 ms. Bandwidth was never the scarce side, so the product has 0.2, 78%, 89% and 12 s, with which
 `BackgroundBudgetTest` requires less than 1% paused and more than 80% used.
+
+With a plain cubic curve, a rate that a stall had driven to the minimum was only at 171 MB/s a minute later. The exponent is cubic now, and
+the plateau is 4 s at the minimum rate. Shortening it after any repeated reduction failed: the fast curve overshot, which repeated the
+reduction, and the volume was paused for 3.6% of the time.

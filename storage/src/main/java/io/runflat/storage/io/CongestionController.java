@@ -37,7 +37,9 @@ final class CongestionController {
     private static final double REPEATED_REDUCTION_FACTOR = 0.8;
     private static final double REDUCED_SHARE = 0.78;
     private static final double PLATEAU_SHARE = 0.89;
-    private static final double PLATEAU_SECONDS = 9;
+    private static final double PLATEAU_SECONDS = 12;
+    /** The minimum rate is reached in a stall, which says little about the capacity, so probing resumes sooner. */
+    private static final double MIN_RATE_PLATEAU_SECONDS = 4;
 
     private final RateMeter usedRate;
     private double averageDelayMs;
@@ -95,8 +97,8 @@ final class CongestionController {
         if (elapsedSeconds >= MIN_REDUCTION_INTERVAL_SECONDS && !isIdle(nowNanos)) {
             CodeProbes.recordHit("storage.background_limit_reduced");
             double rate = Math.min(getLimit(nowNanos), usedRate.getRate(nowNanos) / REDUCED_SHARE);
-            double factor = elapsedSeconds < REPEATED_REDUCTION_SECONDS ? REPEATED_REDUCTION_FACTOR : 1;
-            congestedRate = Math.max(MIN_RATE, factor * rate);
+            boolean isRepeated = elapsedSeconds < REPEATED_REDUCTION_SECONDS;
+            congestedRate = Math.max(MIN_RATE, isRepeated ? REPEATED_REDUCTION_FACTOR * rate : rate);
             reductionNanos = nowNanos;
             reductionReason = reason;
         }
@@ -111,8 +113,9 @@ final class CongestionController {
     }
 
     private double getCongestionLimit(long nowNanos) {
-        double distance = (nowNanos - reductionNanos) / 1e9 / PLATEAU_SECONDS - 1;
-        double share = PLATEAU_SHARE + (PLATEAU_SHARE - REDUCED_SHARE) * distance * distance * distance;
+        double plateauSeconds = congestedRate < 2 * MIN_RATE ? MIN_RATE_PLATEAU_SECONDS : PLATEAU_SECONDS;
+        double distance = (nowNanos - reductionNanos) / 1e9 / plateauSeconds - 1;
+        double share = PLATEAU_SHARE * StrictMath.pow(PLATEAU_SHARE / REDUCED_SHARE, distance * distance * distance);
         return Math.max(MIN_RATE, congestedRate * share);
     }
 
