@@ -13,8 +13,9 @@ import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.protocol.RepairResponse;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.storage.LogConfig;
-import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
 import io.runflat.testkit.fuzz.RawPeer;
@@ -83,9 +84,12 @@ class FollowerFuzzTest extends FuzzTest {
         Fixture fixture = new Fixture();
         long streamId = Unpooled.wrappedBuffer(fixture.peer.findFirstMessage(LIVE_SERVICE))
                 .getLong(FollowerMessages.HEADER_SIZE + Byte.BYTES);
-        LogSnapshot snapshot = new LogSnapshot(
+        SnapshotPiece piece = new SnapshotPiece(
                 new LogPosition(1, 10),
-                fixture.follower.getLog().createSnapshot().state());
+                true,
+                true,
+                FormatVersion.CURRENT,
+                fixture.follower.getLog().createSnapshot().encodePiece(0).history());
         ByteBuf repair = Unpooled.buffer().writeZero(RepairResponse.SIZE);
         RecordBatches.writeEmptyBatch(repair, 0, 0, 2);
         return List.of(
@@ -95,7 +99,7 @@ class FollowerFuzzTest extends FuzzTest {
                     LeaderMessages.writeStreamClosed(message, streamId, SessionKind.LIVE);
                 }),
                 createSeed(message -> {
-                    LeaderMessages.writeSnapshot(message, streamId, snapshot);
+                    LeaderMessages.writeSnapshotPiece(message, streamId, piece);
                     writeData(message, streamId, 10);
                 }),
                 createSeed(message -> LeaderMessages.writeDiverged(message, streamId, new LogPosition(0, 2))),

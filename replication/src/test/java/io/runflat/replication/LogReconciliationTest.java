@@ -137,6 +137,32 @@ class LogReconciliationTest {
     }
 
     @Test
+    void historyOfManyPiecesReachesAWipedFollower() {
+        int producerCount = 10_000;
+        for (TestBroker broker : List.of(first, second, third)) {
+            broker.crash();
+            broker.storageConfig = broker.storageConfig.withMaxProducerCount(100 * producerCount);
+            broker.start();
+        }
+        cluster.electLeader(1, List.of(1, 2, 3));
+        for (int producerId = 0; producerId < producerCount; producerId++) {
+            assertThat(cluster.waitForResult(first.append(producerId, producerId, 0, 0)).baseOffset)
+                    .isEqualTo(producerId);
+        }
+        first.execute(() -> first.getPartition().advanceLogStartOffset(producerCount - 1, 5_000, _ -> {}));
+        cluster.waitUntil(() -> first.getLog().getStartOffset() > 0);
+        assertThat(first.getLog().createSnapshot().getPieceCount()).isGreaterThan(2);
+
+        restartWiped(third);
+        cluster.waitForCatchUp(3);
+
+        for (int producerId = 0; producerId < producerCount; producerId++) {
+            assertThat(third.getLog().getProducerHistory().classifyBatch(producerId, (short) 0, 0, 1))
+                    .isEqualTo(producerId);
+        }
+    }
+
+    @Test
     void logStartFromRetentionOfIdleLeaderSurvivesAnElection() {
         cluster.commitValues(1, 2, 3);
         cluster.scheduler.runForMs(1_000);

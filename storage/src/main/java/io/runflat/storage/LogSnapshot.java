@@ -1,12 +1,27 @@
 package io.runflat.storage;
 
 import io.runflat.common.LogPosition;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a follower needs to continue from the start of its leader's log.
- *
- * @param start the batch boundary at or below the log's start offset from which the leader can serve batches
- * @param state the encoded epoch history up to {@code start} and the committed producer history, which may describe
- *     batches after {@code start}; empty for a log without history
+ * What a follower needs to continue from a position in its leader's log: the epoch history up to that position and the
+ * committed producer history, which may describe later batches. Immutable. Creating one encodes nothing.
  */
-public record LogSnapshot(LogPosition start, byte[] state) {}
+public interface LogSnapshot {
+    /** Returns a snapshot without history. */
+    static LogSnapshot createEmpty(LogPosition start) {
+        return new EmptySnapshot(start);
+    }
+
+    /** The batch boundary from which the follower continues. */
+    LogPosition start();
+
+    /** At least 1. */
+    int getPieceCount();
+
+    SnapshotPiece encodePiece(int pieceIndex);
+
+    /** Returns the whole snapshot in format version 1, or null if that would exceed {@code maxBytes}. */
+    @Nullable
+    SnapshotPiece encodeVersion1(int maxBytes);
+}

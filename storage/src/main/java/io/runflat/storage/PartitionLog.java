@@ -5,6 +5,7 @@ import io.runflat.common.BatchSink;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's record batches and epoch markers. Owned by its shard's event loop, on which all callbacks run, never
@@ -90,6 +91,18 @@ public interface PartitionLog {
 
     /** Describes the start of this log for {@link #resetTo} on a follower. */
     LogSnapshot createSnapshot();
+
+    /** Describes this log at its committed offset. */
+    LogSnapshot createCommittedSnapshot();
+
+    /**
+     * Decodes and journals the next piece of a peer's snapshot, without a visible effect. After the last piece it returns the
+     * snapshot, which this log can then install in constant time unless it is appended to first.
+     *
+     * @throws io.runflat.common.MalformedDataException if the piece is invalid or follows no first piece
+     */
+    @Nullable
+    LogSnapshot receiveSnapshotPiece(SnapshotPiece piece);
 
     /**
      * Atomically discards all data and continues from {@code snapshot.start()}. The durable position is {@link

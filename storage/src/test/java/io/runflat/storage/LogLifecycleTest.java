@@ -104,7 +104,7 @@ final class LogLifecycleTest {
         follower.resetTo(snapshot);
 
         assertThat(snapshot.start()).isEqualTo(new LogPosition(1, 5));
-        assertThat(follower.getProducerHistory().classifyBatch(8, (short) 0, 15, 5))
+        assertThat(follower.getProducerHistory().classifyBatch(8, (short) 0, 5, 5))
                 .isEqualTo(ProducerHistory.NEXT_IN_SEQUENCE);
         batches.subList(1, 4).forEach(batch -> batch.appendTo(follower));
         storage.waitUntilDurable(follower);

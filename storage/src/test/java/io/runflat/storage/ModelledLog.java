@@ -200,7 +200,7 @@ final class ModelledLog {
 
     private void resetLog(PartitionLog log) {
         LogPosition start = new LogPosition(epochSource.getAsInt(), log.getEndOffset() + random.nextInt(1, 100));
-        log.resetTo(new LogSnapshot(start, new byte[0]));
+        log.resetTo(LogSnapshot.createEmpty(start));
         assertThat(SimulatedStorage.getDurablePosition(log)).isEqualTo(LogPosition.EMPTY);
         forgetStartOffset();
         states.add(new LogModel(List.of(start), List.of(), start.offset()));

@@ -29,7 +29,7 @@ public final class Follower {
     /** How much later than its leader a follower is assumed to apply an election, at most. */
     private static final long ELECTION_DELAY_MS = 200;
 
-    private static final LogSnapshot EMPTY_LOG = new LogSnapshot(LogPosition.EMPTY, new byte[0]);
+    private static final LogSnapshot EMPTY_LOG = LogSnapshot.createEmpty(LogPosition.EMPTY);
 
     private final ReplicaState replica;
     private final ShardContext shard;

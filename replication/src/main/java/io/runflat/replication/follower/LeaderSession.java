@@ -14,6 +14,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LogStore;
+import io.runflat.storage.SnapshotPiece;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
@@ -201,9 +202,17 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     }
 
     @Override
-    public void onSnapshot(long streamId, LogSnapshot snapshot) {
+    public void onSnapshotPiece(long streamId, SnapshotPiece piece) {
         InboundStream stream = streams.get(streamId);
-        if (stream != null) {
+        if (stream == null) {
+            return;
+        }
+        LogStore store = stream.getReplica().getStore();
+        if (target.kind() != SessionKind.LIVE && !catchUpStores.contains(store)) {
+            catchUpStores.add(store);
+        }
+        LogSnapshot snapshot = stream.getReplica().getLog().receiveSnapshotPiece(piece);
+        if (snapshot != null) {
             stream.getFollower().onSnapshot(snapshot);
         }
     }

@@ -116,6 +116,10 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         return kind;
     }
 
+    int getProtocolVersion() {
+        return connection.getProtocolVersion();
+    }
+
     boolean belongsTo(BrokerInfo broker) {
         return lastSubscription != null
                 && lastSubscription.brokerId() == broker.id()

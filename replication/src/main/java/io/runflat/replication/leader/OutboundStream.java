@@ -16,9 +16,12 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends one partition's log to one follower, from the position of its subscription. */
 final class OutboundStream implements FollowerSession.Stream, BatchSink {
+    private static final Logger LOG = LoggerFactory.getLogger(OutboundStream.class);
     private static final int MAX_LIVE_BACKLOG_CHUNKS = 8;
 
     /** The leader's reactions to its streams. A stream updates the follower's progress before it calls them. */
@@ -52,6 +55,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
     private boolean closed;
     private @Nullable SessionKind nextSession;
     private @Nullable ByteBuf currentMessage;
+    private @Nullable SnapshotSender snapshotSender;
 
     OutboundStream(
             Listener listener,
@@ -157,8 +161,8 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         if (!positionChecked && !checkPosition(message)) {
             return;
         }
-        if (sentOffset < log.getStartOffset()) {
-            writeSnapshotIfAhead(message);
+        if (!writeSnapshotIfNeeded(message)) {
+            return;
         }
         ReadStatus status = writeLog(message);
         if (sentStartOffset < log.getStartOffset() && log.getStartOffset() <= sentOffset) {
@@ -177,7 +181,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         LogPosition epochEnd = log.getEpochHistory().findEpochEnd(sentEpoch);
         if (epochEnd == null) {
             // Every retained record is from a later epoch, so the follower has none of them.
-            writeSnapshot(message, log.createSnapshot());
+            snapshotSender = new SnapshotSender(log.createSnapshot());
         } else if (epochEnd.epoch() != sentEpoch || epochEnd.offset() < sentOffset) {
             LeaderMessages.writeDiverged(message, id, epochEnd);
             detachFromSession();
@@ -185,19 +189,32 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         return !closed;
     }
 
-    /** The start offset may be inside the batch that the follower needs next, and then no snapshot is needed. */
-    private void writeSnapshotIfAhead(ByteBuf message) {
-        LogSnapshot snapshot = log.createSnapshot();
-        if (snapshot.start().offset() > sentOffset) {
-            writeSnapshot(message, snapshot);
+    /** Writes the next piece of a snapshot. Returns whether the stream can continue with the log. */
+    private boolean writeSnapshotIfNeeded(ByteBuf message) {
+        if (snapshotSender == null && sentOffset < log.getStartOffset()) {
+            LogSnapshot snapshot = log.createSnapshot();
+            // The start offset may be inside the batch that the follower needs next, and then no snapshot is needed.
+            snapshotSender = snapshot.start().offset() > sentOffset ? new SnapshotSender(snapshot) : null;
         }
-    }
-
-    private void writeSnapshot(ByteBuf message, LogSnapshot snapshot) {
+        if (snapshotSender == null) {
+            return true;
+        }
+        if (!snapshotSender.writeNextPiece(message, id, session.getProtocolVersion())) {
+            LOG.warn(
+                    "The producer history of {} is too large for a follower of an older release; upgrade that broker",
+                    log.getPartitionId());
+            return false;
+        }
+        if (!snapshotSender.isComplete()) {
+            scheduleSend(MAX_CHUNK_BYTES);
+            return false;
+        }
         CodeProbes.recordHit("replication.snapshot_sent");
-        LeaderMessages.writeSnapshot(message, id, snapshot);
-        sentEpoch = snapshot.start().epoch();
-        sentOffset = snapshot.start().offset();
+        sentEpoch = snapshotSender.getStart().epoch();
+        sentOffset = snapshotSender.getStart().offset();
+        snapshotSender = null;
+        // The log start may have passed the snapshot while its pieces were sent.
+        return writeSnapshotIfNeeded(message);
     }
 
     /** Writes one data entry for each epoch that it reaches, until a chunk is full or a read must wait. */

@@ -3,7 +3,8 @@ package io.runflat.replication.protocol;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
-import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.file.FormatVersion;
 
 /** Encodes and decodes what a leader sends. */
 public final class LeaderMessages {
@@ -11,10 +12,11 @@ public final class LeaderMessages {
     public static final int DATA_ENTRY_OVERHEAD = Fields.ENTRY_HEADER_SIZE + Fields.POSITION_SIZE + Integer.BYTES;
 
     private static final byte DATA = 1;
-    private static final byte SNAPSHOT = 2;
+    private static final byte VERSION_1_SNAPSHOT = 2;
     private static final byte LOG_START = 3;
     private static final byte DIVERGED = 4;
     private static final byte CLOSED = 5;
+    private static final byte SNAPSHOT_PIECE = 6;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -22,8 +24,8 @@ public final class LeaderMessages {
         /** Zero or more batches of {@code epoch}. An epoch that is new to the follower implies its marker. */
         void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length);
 
-        /** The leader no longer has the data that the follower needs. The stream continues from the snapshot. */
-        void onSnapshot(long streamId, LogSnapshot snapshot);
+        /** The leader no longer has the data that the follower needs. The stream continues from the snapshot after its last piece. */
+        void onSnapshotPiece(long streamId, SnapshotPiece piece);
 
         void onLogStart(long streamId, long startOffset);
 
@@ -53,9 +55,17 @@ public final class LeaderMessages {
         message.setInt(batchesIndex - Integer.BYTES, message.writerIndex() - batchesIndex);
     }
 
-    public static void writeSnapshot(ByteBuf message, long streamId, LogSnapshot snapshot) {
-        Fields.writePosition(Fields.writeEntryHeader(message, SNAPSHOT, streamId), snapshot.start());
-        message.writeInt(snapshot.state().length).writeBytes(snapshot.state());
+    /** A piece in format version 1 is a whole snapshot, and the only kind that protocol version 1 allows. */
+    public static void writeSnapshotPiece(ByteBuf message, long streamId, SnapshotPiece piece) {
+        if (piece.formatVersion() == FormatVersion.FIRST) {
+            Fields.writeEntryHeader(message, VERSION_1_SNAPSHOT, streamId);
+        } else {
+            Fields.writeEntryHeader(message, SNAPSHOT_PIECE, streamId)
+                    .writeBoolean(piece.isFirst())
+                    .writeBoolean(piece.isLast());
+        }
+        Fields.writePosition(message, piece.start());
+        message.writeInt(piece.history().length).writeBytes(piece.history());
     }
 
     public static void writeLogStart(ByteBuf message, long streamId, long startOffset) {
@@ -77,7 +87,14 @@ public final class LeaderMessages {
             long streamId = Fields.readLong(message);
             switch (type) {
                 case DATA -> readData(message, streamId, handler);
-                case SNAPSHOT -> handler.onSnapshot(streamId, readSnapshot(message));
+                case VERSION_1_SNAPSHOT ->
+                    handler.onSnapshotPiece(streamId, readPiece(message, true, true, FormatVersion.FIRST));
+                case SNAPSHOT_PIECE -> {
+                    Fields.requireBytes(message, 2 * Byte.BYTES);
+                    handler.onSnapshotPiece(
+                            streamId,
+                            readPiece(message, message.readBoolean(), message.readBoolean(), FormatVersion.CURRENT));
+                }
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {
@@ -98,10 +115,10 @@ public final class LeaderMessages {
         message.skipBytes(length);
     }
 
-    private static LogSnapshot readSnapshot(ByteBuf message) {
+    private static SnapshotPiece readPiece(ByteBuf message, boolean isFirst, boolean isLast, int formatVersion) {
         LogPosition start = Fields.readPosition(message);
-        byte[] state = new byte[Fields.readLength(message)];
-        message.readBytes(state);
-        return new LogSnapshot(start, state);
+        byte[] history = new byte[Fields.readLength(message)];
+        message.readBytes(history);
+        return new SnapshotPiece(start, isFirst, isLast, formatVersion, history);
     }
 }

@@ -2,7 +2,7 @@ package io.runflat.storage.checkpoint;
 
 /**
  * A checkpoint is a sequence of records: length, checksum, type and body. It has a header, then for each log its unflushed
- * runs and its state, then the summary. The checksum is salted with the record's position and type.
+ * runs, its history pieces and its state, then the summary. The checksum is salted with the record's position and type.
  */
 final class CheckpointFormat {
     static final String FILE_NAME = "checkpoint";
@@ -17,8 +17,13 @@ final class CheckpointFormat {
 
     static final byte SUMMARY = 4;
 
-    /** The type implies format version 2, so that a damaged header record loses no log. */
+    /** The number of preceding records that belong to the log, and its state. The type implies format version 2, so that a damaged header record loses no log. */
     static final byte LOG = 5;
+
+    static final byte HISTORY = 6;
+
+    /** A piece of the snapshot that the log is receiving. */
+    static final byte RECEIVED_HISTORY = 7;
 
     private CheckpointFormat() {}
 

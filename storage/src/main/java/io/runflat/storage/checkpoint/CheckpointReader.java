@@ -7,23 +7,22 @@ import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.Checksums;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
+import io.runflat.storage.log.ImageParts;
 import io.runflat.storage.log.LogReplayer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Restores the logs of a checkpoint. A damaged body loses one log; a damaged length loses the rest of the file. */
 public final class CheckpointReader {
-    /** Longer than any batch or log state; it keeps a damaged length from exhausting the heap. */
-    private static final int MAX_RECORD_BYTES = 256 << 20;
+    private static final int READ_BYTES = 1 << 20;
 
     private final Path path;
     private final FileSystem fileSystem;
     private final LogReplayer replayer;
-    private final List<ByteBuf> runs = new ArrayList<>();
+    private ImageParts parts;
     private @Nullable CheckpointSummary summary;
     private boolean damaged;
 
@@ -31,6 +30,7 @@ public final class CheckpointReader {
         this.path = context.path().resolve(CheckpointFormat.FILE_NAME);
         this.fileSystem = context.fileSystem();
         this.replayer = replayer;
+        this.parts = replayer.createImageParts();
     }
 
     /** Null if the file is missing or its end is unreadable. */
@@ -54,33 +54,59 @@ public final class CheckpointReader {
                 int length = header.flip().getInt();
                 int checksum = header.getInt();
                 byte type = header.get();
-                if (length <= 0 || length > Math.min(MAX_RECORD_BYTES, fileBytes - position)) {
+                if (length <= 0 || length > fileBytes - position - header.capacity()) {
                     return;
                 }
-                ByteBuffer body = ByteBuffer.allocate(length);
-                file.read(body, position + header.capacity());
-                if (checksum
-                        == Checksums.computeChecksum(CheckpointFormat.computeSalt(position, type), body, 0, length)) {
-                    applyRecord(type, Unpooled.wrappedBuffer(body.clear()));
+                ByteBuffer body = readBody(file, position, type, length, checksum);
+                if (body != null) {
+                    applyRecord(type, Unpooled.wrappedBuffer(body));
                 } else {
                     damaged = true;
-                    runs.clear();
+                    parts = replayer.createImageParts();
                 }
                 position += header.capacity() + length;
             }
         }
     }
 
+    /**
+     * Returns null if the checksum differs. No length is too large, since version 1 has a log's whole history in one record.
+     * A long record is verified before it is allocated, so that a damaged length cannot exhaust the heap.
+     */
+    private static @Nullable ByteBuffer readBody(
+            FileHandle file, long recordPosition, byte type, int length, int expectedChecksum) throws IOException {
+        long position = recordPosition + CheckpointFormat.RECORD_HEADER_SIZE;
+        CRC32C checksum = Checksums.startChecksum(CheckpointFormat.computeSalt(recordPosition, type));
+        ByteBuffer buffer = ByteBuffer.allocate(Math.min(length, READ_BYTES));
+        for (long offset = 0; offset < length; offset += READ_BYTES) {
+            file.read(buffer.clear().limit((int) Math.min(READ_BYTES, length - offset)), position + offset);
+            checksum.update(buffer.flip());
+        }
+        if ((int) checksum.getValue() != expectedChecksum) {
+            return null;
+        }
+        if (length > READ_BYTES) {
+            buffer = ByteBuffer.allocate(length);
+            // In slices, because the JDK reads through a direct buffer of the same size.
+            for (long offset = 0; offset < length; offset += READ_BYTES) {
+                file.read(buffer.slice((int) offset, (int) Math.min(READ_BYTES, length - offset)), position + offset);
+            }
+        }
+        return buffer.clear();
+    }
+
     private void applyRecord(byte type, ByteBuf body) throws IOException {
         switch (type) {
             case CheckpointFormat.HEADER -> FormatVersion.requireSupported(body.getInt(Integer.BYTES), path);
-            case CheckpointFormat.BATCHES -> runs.add(body);
+            case CheckpointFormat.BATCHES -> parts.addRun(body);
+            case CheckpointFormat.HISTORY -> parts.addHistoryPiece(body);
+            case CheckpointFormat.RECEIVED_HISTORY -> parts.addReceivedHistoryPiece(body);
             case CheckpointFormat.VERSION_1_LOG, CheckpointFormat.LOG -> {
-                if (body.readInt() == runs.size()) {
+                if (body.readInt() == parts.getRecordCount()) {
                     replayer.restoreImage(
-                            body, runs, type == CheckpointFormat.LOG ? FormatVersion.CURRENT : FormatVersion.FIRST);
+                            body, parts, type == CheckpointFormat.LOG ? FormatVersion.CURRENT : FormatVersion.FIRST);
                 }
-                runs.clear();
+                parts = replayer.createImageParts();
             }
             case CheckpointFormat.SUMMARY -> summary = CheckpointSummary.decodeSummary(body);
             default -> throw new IOException(path + " has the unknown record type " + type);

@@ -8,11 +8,11 @@ import io.runflat.storage.file.Checksums;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.log.LogImage;
-import io.runflat.storage.memory.BatchRun;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Iterator;
 
 /** Writes one checkpoint to a temporary file and renames it. Owned by the background loop. */
 public final class CheckpointWriter implements Closeable {
@@ -43,13 +43,16 @@ public final class CheckpointWriter implements Closeable {
     }
 
     public void writeImage(LogImage image) throws IOException {
-        for (BatchRun run : image.unflushedRuns()) {
-            writeRecord(CheckpointFormat.BATCHES, run.createView());
+        writeRecords(CheckpointRecord.listRecords(image).iterator(), Long.MAX_VALUE);
+    }
+
+    /** Stops after the record that reaches {@code maxBytes}. */
+    void writeRecords(Iterator<CheckpointRecord> records, long maxBytes) throws IOException {
+        long startPosition = output.getPosition();
+        while (records.hasNext() && output.getPosition() - startPosition < maxBytes) {
+            CheckpointRecord record = records.next();
+            writeRecord(record.type(), record.bodyEncoder().get());
         }
-        ByteBuffer body = ByteBuffer.allocate(Integer.BYTES + image.state().length);
-        writeRecord(
-                CheckpointFormat.LOG,
-                body.putInt(image.unflushedRuns().size()).put(image.state()).flip());
     }
 
     /** Requires that the segments of all images are durable. */

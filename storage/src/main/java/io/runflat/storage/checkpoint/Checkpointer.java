@@ -15,8 +15,10 @@ import io.runflat.storage.wal.WalCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +81,16 @@ public final class Checkpointer {
         }
     }
 
+    private record ImageGroup(Iterator<CheckpointRecord> records, Runnable onWritten) {}
+
     /** An attempt that finds the disk full deletes its file and runs to its end without writing. */
     private final class Attempt implements ImageCollector.ImageSink {
         private final WalCursor replayStart;
         private final CheckpointWriter writer;
         private final long startMs = context.clock().getMonotonicMs();
+        /** At most one per shard. They are written one after the other, because a log's records are consecutive. */
+        private final Queue<ImageGroup> queuedGroups = new ArrayDeque<>();
+
         private long syncStartMs;
         private int fileCount;
         private int completedShardCount;
@@ -96,16 +103,33 @@ public final class Checkpointer {
 
         @Override
         public void acceptImages(List<LogImage> images, Runnable onWritten) {
-            background.submitPacedTask(() -> {
-                try {
-                    for (int index = 0; index < images.size() && !aborted; index++) {
-                        writer.writeImage(images.get(index));
-                    }
-                } catch (DiskFullException e) {
-                    abortAttempt();
+            Iterator<CheckpointRecord> records = images.stream()
+                    .flatMap(image -> CheckpointRecord.listRecords(image).stream())
+                    .iterator();
+            background.submitTask(0, () -> {
+                queuedGroups.add(new ImageGroup(records, onWritten));
+                if (queuedGroups.size() == 1) {
+                    background.submitPacedTask(this::writeNextRecords);
                 }
-                onWritten.run();
             });
+        }
+
+        /** Writes one buffer per task, so that pacing and flushes continue during a large image. */
+        private void writeNextRecords() throws IOException {
+            ImageGroup group = queuedGroups.element();
+            try {
+                if (!aborted) {
+                    writer.writeRecords(group.records(), staging.capacity());
+                }
+            } catch (DiskFullException e) {
+                abortAttempt();
+            }
+            if (aborted || !group.records().hasNext()) {
+                queuedGroups.remove().onWritten().run();
+            }
+            if (!queuedGroups.isEmpty()) {
+                background.submitPacedTask(this::writeNextRecords);
+            }
         }
 
         @Override

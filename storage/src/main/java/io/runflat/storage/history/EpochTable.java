@@ -1,8 +1,5 @@
 package io.runflat.storage.history;
 
-import static io.runflat.common.Checks.checkFormat;
-
-import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.storage.EpochHistory;
 import java.util.ArrayList;
@@ -85,31 +82,12 @@ public final class EpochTable implements EpochHistory {
         }
     }
 
-    /** Writes the markers that start at or below {@code maxOffset}. */
-    public void encodeMarkers(ByteBuf output, long maxOffset) {
-        int count = countLeadingMarkers(marker -> marker.offset() <= maxOffset);
-        output.writeInt(count);
-        markers.subList(0, count)
-                .forEach(marker -> output.writeInt(marker.epoch()).writeLong(marker.offset()));
+    /** Returns the markers that start at or below {@code maxOffset}. The list is immutable. */
+    public List<LogPosition> listMarkers(long maxOffset) {
+        return markers.subList(0, countLeadingMarkers(marker -> marker.offset() <= maxOffset));
     }
 
-    public void decodeMarkers(ByteBuf input) {
-        List<LogPosition> decoded = new ArrayList<>();
-        LogPosition previous = LogPosition.EMPTY;
-        for (int count = ElementCounts.readCount(input, Integer.BYTES + Long.BYTES); count > 0; count--) {
-            LogPosition marker = new LogPosition(input.readInt(), input.readLong());
-            checkFormat(
-                    marker.epoch() > previous.epoch() && marker.offset() >= previous.offset(),
-                    "Epoch markers are not ascending",
-                    previous,
-                    marker);
-            decoded.add(marker);
-            previous = marker;
-        }
-        replaceMarkers(decoded);
-    }
-
-    private void replaceMarkers(List<LogPosition> replacement) {
+    void replaceMarkers(List<LogPosition> replacement) {
         markers = List.copyOf(replacement);
         endEpoch = markers.isEmpty() ? LogPosition.NO_EPOCH : markers.getLast().epoch();
     }

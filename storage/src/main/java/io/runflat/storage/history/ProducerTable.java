@@ -151,26 +151,9 @@ public final class ProducerTable implements ProducerHistory {
         return batches;
     }
 
-    /** Writes the rows as of the committed offset in format version 1. */
-    public void encodeCommittedRows(ByteBuf output, long nowMs) {
-        captureCommittedRows(nowMs).encodeVersion1(output);
-    }
-
-    /** Replaces the whole table with rows of format version 1. */
-    public void decodeRows(ByteBuf input, long nowMs) {
-        ProducerTable decoded = new ProducerTable();
-        decoded.decodePiece(input, 1, nowMs);
-        replaceWith(decoded);
-    }
-
     /** Adds the rows of one piece of {@link ProducerRows}. After a {@link MalformedDataException}, discard the table. */
     public void decodePiece(ByteBuf input, int formatVersion, long nowMs) {
         addRows(input, ElementCounts.readCount(input, ProducerRows.getRowBytes(formatVersion)), formatVersion, nowMs);
-    }
-
-    /** Adds a part of a piece of format version 1, whose row count the caller has read. */
-    public void addVersion1Rows(ByteBuf input, int rowCount, long nowMs) {
-        addRows(input, rowCount, 1, nowMs);
     }
 
     /** Takes over the content of {@code other}, which must not be used afterwards. */

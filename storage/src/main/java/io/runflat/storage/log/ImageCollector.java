@@ -57,12 +57,13 @@ public final class ImageCollector {
     /** The next group is captured when this one is written, which bounds the heap of the images. */
     private void captureReadyLogs() {
         List<LogImage> images = new ArrayList<>();
-        int stateBytes = 0;
+        long stateBytes = 0;
         while (!readyLogs.isEmpty() && images.size() < MAX_LOGS_PER_TURN && stateBytes < MAX_STATE_BYTES_PER_TURN) {
             WalBackedLog log = readyLogs.remove();
             if (!log.isClosed()) {
                 images.add(log.createImage());
-                stateBytes += images.getLast().state().length;
+                stateBytes += images.getLast().state().length
+                        + images.getLast().history().getVersion1SizeBytes();
             }
         }
         if (!images.isEmpty()) {

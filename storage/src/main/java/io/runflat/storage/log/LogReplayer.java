@@ -4,8 +4,10 @@ import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.memory.ShardMemory;
@@ -65,9 +67,13 @@ public final class LogReplayer {
         return highestLogId;
     }
 
-    public void restoreImage(ByteBuf state, List<ByteBuf> unflushedRuns, int formatVersion) throws IOException {
+    public ImageParts createImageParts() {
+        return new ImageParts(nowMs);
+    }
+
+    public void restoreImage(ByteBuf state, ImageParts parts, int formatVersion) throws IOException {
         LogState log = addLog(LogState.decodePartitionId(state), state.readLong());
-        log.restoreImage(state, unflushedRuns, formatVersion, nowMs);
+        log.restoreImage(state, parts, formatVersion, nowMs);
         log.removeSegmentsBelowStart();
         flushIfOverBudget(log);
     }
@@ -100,7 +106,17 @@ public final class LogReplayer {
                 log.advanceStartOffset(payload.readLong(), payload.readLong());
                 log.removeSegmentsBelowStart();
             }
-            case RESET -> log.resetTo(LogState.decodePosition(payload), payload, nowMs);
+            case SNAPSHOT_PIECE -> {
+                int pieceFormatVersion = payload.readByte();
+                log.addSnapshotPiece(payload.readBoolean(), payload, pieceFormatVersion, nowMs);
+            }
+            case RESET -> {
+                LogPosition start = LogState.decodePosition(payload);
+                if (formatVersion == FormatVersion.FIRST) {
+                    log.addSnapshotPiece(true, payload, formatVersion, nowMs);
+                }
+                log.resetTo(start);
+            }
             case INTEGRITY -> log.restoreIntegrity(payload, formatVersion);
             case DELETE -> removeLog(log);
             case CREATE, BARRIER -> throw new IllegalStateException("Unexpected WAL entry " + header);

@@ -13,8 +13,11 @@ import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.history.EpochTable;
+import io.runflat.storage.history.HistoryBuilder;
+import io.runflat.storage.history.HistoryImage;
 import io.runflat.storage.history.ProducerTable;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
@@ -22,6 +25,7 @@ import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.segment.Segment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of one log and its mutations, without I/O. Live operations and WAL replay call the same methods. Owned by
@@ -43,6 +47,9 @@ public final class LogState {
 
     /** The tail has no placeholder at or above this offset. */
     long placeholderEndOffset;
+
+    /** The pieces of a snapshot so far. Appending to the log abandons them. */
+    private @Nullable HistoryBuilder receivedHistory;
 
     private long startOffset;
 
@@ -75,6 +82,7 @@ public final class LogState {
     void appendMarker(int epoch) {
         checkState(
                 epoch > epochs.getEndEpoch(), "Marker epoch is not above the end epoch", epoch, epochs.getEndEpoch());
+        receivedHistory = null;
         epochs.appendMarker(epoch, tail.getEndOffset());
     }
 
@@ -91,6 +99,7 @@ public final class LogState {
             placeholderEndOffset = Math.max(placeholderEndOffset, endOffset);
             integrity.lostRanges.addRange(baseOffset, endOffset);
         }
+        receivedHistory = null;
         producers.recordBatch(source, index, nowMs);
         return tail.appendBatch(source, index, length);
     }
@@ -171,38 +180,50 @@ public final class LogState {
         return segments.removeBelow(Long.MAX_VALUE);
     }
 
-    LogSnapshot createSnapshot(long nowMs) {
-        ByteBuf output = Unpooled.buffer();
-        encodeHistory(output, firstBatchOffset, nowMs);
-        LogPosition start = new LogPosition(epochs.findEpochOfOffset(firstBatchOffset), firstBatchOffset);
-        return new LogSnapshot(start, ByteBufUtil.getBytes(output));
+    /** {@code offset} is a batch boundary from the first batch to the committed offset. */
+    LogSnapshot createSnapshot(long offset, long nowMs) {
+        return new HistorySnapshot(
+                new LogPosition(epochs.findEpochOfOffset(offset), offset), captureHistory(offset, nowMs));
     }
 
-    /** Returns the removed segments. */
-    List<Segment> resetTo(LogPosition start, ByteBuf history, long nowMs) {
-        // Two zero counts are the encoding of an empty history.
-        ByteBuf encoded = history.isReadable() ? history : Unpooled.copyInt(0, 0);
-        checkSnapshot(start, encoded.duplicate());
-        decodeHistory(encoded, nowMs);
-        if (epochs.getEndEpoch() < start.epoch()) {
-            epochs.appendMarker(start.epoch(), start.offset());
-        }
+    /** Has no visible effect before {@link #installReceivedHistory}. An invalid piece discards the earlier ones. */
+    HistoryBuilder addSnapshotPiece(boolean isFirst, ByteBuf piece, int formatVersion, long nowMs) {
+        HistoryBuilder history = isFirst ? new HistoryBuilder() : getReceivedHistory();
+        receivedHistory = null;
+        receivedHistory = history.addPiece(piece, formatVersion, nowMs);
+        return history;
+    }
+
+    /** Continues from {@code start} with the received history. Returns the removed segments. */
+    List<Segment> resetTo(LogPosition start) {
+        installReceivedHistory(start);
+        producers.removeBatchesFrom(start.offset());
         startOffset = start.offset();
         firstBatchOffset = start.offset();
         return discardData(start.offset());
     }
 
-    /** A snapshot comes from a peer, so it is decoded once into temporary tables before it replaces anything. */
-    private static void checkSnapshot(LogPosition start, ByteBuf history) {
-        EpochTable markers = new EpochTable(start::offset);
-        markers.decodeMarkers(history);
-        new ProducerTable().decodeRows(history, 0);
+    /** Replaces the epoch and producer histories, or throws before it changes anything. */
+    private void installReceivedHistory(LogPosition start) {
+        HistoryBuilder history = getReceivedHistory();
+        LogPosition lastMarker = history.getLastMarker();
         checkFormat(
-                markers.getEndEpoch() <= start.epoch()
-                        && markers.findEpochOfOffset(start.offset()) == markers.getEndEpoch(),
+                lastMarker.epoch() <= start.epoch() && lastMarker.offset() <= start.offset(),
                 "Snapshot has an epoch marker after its start",
-                markers.getEndEpoch(),
+                lastMarker,
                 start);
+        receivedHistory = null;
+        history.moveTo(epochs, producers);
+        if (epochs.getEndEpoch() < start.epoch()) {
+            epochs.appendMarker(start.epoch(), start.offset());
+        }
+    }
+
+    private HistoryBuilder getReceivedHistory() {
+        if (receivedHistory == null) {
+            throw new MalformedDataException("Snapshot of " + partitionId + " lacks its first piece");
+        }
+        return receivedHistory;
     }
 
     public LogImage createImage(long nowMs) {
@@ -210,24 +231,33 @@ public final class LogState {
         encodePartitionId(partitionId, output).writeLong(logId).writeLong(version);
         output.writeLong(startOffset).writeLong(firstBatchOffset);
         output.writeLong(tail.getFlushedOffset()).writeLong(tail.getCommittedOffset());
-        encodeHistory(output, Long.MAX_VALUE, nowMs);
         segments.encodeSegments(output);
         if (!integrity.isInitial()) {
             integrity.encodeIntegrity(output);
         }
-        return new LogImage(ByteBufUtil.getBytes(output), tail.pinUnflushedRuns(tail.getEndOffset(), Long.MAX_VALUE));
+        return new LogImage(
+                ByteBufUtil.getBytes(output),
+                captureHistory(Long.MAX_VALUE, nowMs),
+                receivedHistory == null ? null : receivedHistory.createImage(nowMs),
+                tail.pinUnflushedRuns(tail.getEndOffset(), Long.MAX_VALUE));
     }
 
     /** Fills a new log from an image. {@code input} is positioned after the partition ID and the log ID. */
-    void restoreImage(ByteBuf input, List<ByteBuf> unflushedRuns, int formatVersion, long nowMs) {
+    void restoreImage(ByteBuf input, ImageParts parts, int formatVersion, long nowMs) {
         version = input.readLong();
         startOffset = input.readLong();
         firstBatchOffset = input.readLong();
         tail.resetTo(input.readLong());
         long committedOffset = input.readLong();
-        decodeHistory(input, nowMs);
+        if (formatVersion == FormatVersion.FIRST) {
+            parts.history.addPiece(input, formatVersion, nowMs);
+        }
+        parts.history.moveTo(epochs, producers);
+        // The table of a version 1 follower may be ahead of its log.
+        producers.removeBatchesFrom(committedOffset);
         segments.decodeSegments(partitionId, input);
-        unflushedRuns.forEach(run -> appendBatches(run, nowMs));
+        parts.unflushedRuns.forEach(run -> appendBatches(run, nowMs));
+        receivedHistory = parts.receivedHistory;
         if (input.isReadable()) {
             restoreIntegrity(input, formatVersion);
         }
@@ -274,13 +304,7 @@ public final class LogState {
         return new LogPosition(input.readInt(), input.readLong());
     }
 
-    private void encodeHistory(ByteBuf output, long maxMarkerOffset, long nowMs) {
-        epochs.encodeMarkers(output, maxMarkerOffset);
-        producers.encodeCommittedRows(output, nowMs);
-    }
-
-    private void decodeHistory(ByteBuf input, long nowMs) {
-        epochs.decodeMarkers(input);
-        producers.decodeRows(input, nowMs);
+    private HistoryImage captureHistory(long maxMarkerOffset, long nowMs) {
+        return new HistoryImage(epochs.listMarkers(maxMarkerOffset), producers.captureCommittedRows(nowMs));
     }
 }

@@ -17,6 +17,8 @@ import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
+import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.segment.Segment;
@@ -40,6 +42,9 @@ final class WalBackedLog implements PartitionLog {
     private @Nullable Listener listener;
     private LogConfig config = DEFAULT_CONFIG;
     private boolean closed;
+
+    /** The snapshot whose pieces are all in the state and in the WAL. */
+    private @Nullable LogSnapshot receivedSnapshot;
 
     /** Changes when all data is discarded, which voids the I/O in flight. */
     private int generation;
@@ -177,7 +182,31 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public LogSnapshot createSnapshot() {
-        return state.createSnapshot(store.getTickTimeMs());
+        return state.createSnapshot(state.getFirstBatchOffset(), store.getTickTimeMs());
+    }
+
+    @Override
+    public LogSnapshot createCommittedSnapshot() {
+        return state.createSnapshot(getCommittedOffset(), store.getTickTimeMs());
+    }
+
+    @Override
+    public @Nullable LogSnapshot receiveSnapshotPiece(SnapshotPiece piece) {
+        receivedSnapshot = null;
+        if (closed) {
+            return null;
+        }
+        long nowMs = store.getTickTimeMs();
+        HistoryBuilder history = state.addSnapshotPiece(
+                piece.isFirst(), Unpooled.wrappedBuffer(piece.history()), piece.formatVersion(), nowMs);
+        journal.logMutation(
+                EntryHeader.Type.SNAPSHOT_PIECE,
+                Unpooled.buffer()
+                        .writeByte(piece.formatVersion())
+                        .writeBoolean(piece.isFirst())
+                        .writeBytes(piece.history()));
+        receivedSnapshot = piece.isLast() ? new HistorySnapshot(piece.start(), history.createImage(nowMs)) : null;
+        return receivedSnapshot;
     }
 
     @Override
@@ -185,14 +214,12 @@ final class WalBackedLog implements PartitionLog {
         if (closed) {
             return;
         }
+        receiveSnapshot(snapshot);
         recordRemovalOfDamage();
-        List<Segment> removed =
-                state.resetTo(snapshot.start(), Unpooled.wrappedBuffer(snapshot.state()), store.getTickTimeMs());
+        List<Segment> removed = state.resetTo(snapshot.start());
         startNextGeneration();
         journal.limitDurablePosition(LogPosition.EMPTY);
-        journal.logMutation(
-                EntryHeader.Type.RESET,
-                LogState.encodePosition(snapshot.start()).writeBytes(snapshot.state()));
+        journal.logMutation(EntryHeader.Type.RESET, LogState.encodePosition(snapshot.start()));
         store.deleteSegmentsWhenDurable(removed);
     }
 
@@ -329,6 +356,16 @@ final class WalBackedLog implements PartitionLog {
 
     void deleteSegmentWhenDurable(Segment segment) {
         store.deleteSegmentsWhenDurable(List.of(segment));
+    }
+
+    /** Makes {@code snapshot} the received history of the state, which the caller then installs. */
+    private void receiveSnapshot(LogSnapshot snapshot) {
+        if (!snapshot.equals(receivedSnapshot)) {
+            for (int pieceIndex = 0; pieceIndex < snapshot.getPieceCount(); pieceIndex++) {
+                receiveSnapshotPiece(snapshot.encodePiece(pieceIndex));
+            }
+        }
+        receivedSnapshot = null;
     }
 
     private void raiseStartOffset(long offset) {

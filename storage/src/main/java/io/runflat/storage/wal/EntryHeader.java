@@ -28,7 +28,9 @@ public record EntryHeader(Type type, long logId, long version, long committedOff
         RESET,
         DELETE,
         /** Replaces the log's damaged ranges and scrub progress. */
-        INTEGRITY
+        INTEGRITY,
+        /** Adds to the history that the next reset installs. In format version 1, the reset entry contains the history. */
+        SNAPSHOT_PIECE
     }
 
     /** Leaves {@code input} at the payload length. */

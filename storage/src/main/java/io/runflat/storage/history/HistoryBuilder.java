@@ -1,0 +1,48 @@
+package io.runflat.storage.history;
+
+import static io.runflat.common.Checks.checkFormat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Validates and accumulates the pieces of a {@link HistoryImage}, apart from the tables that it will replace. */
+public final class HistoryBuilder {
+    private final List<LogPosition> markers = new ArrayList<>();
+    private final ProducerTable producers = new ProducerTable();
+
+    /** @throws io.runflat.common.MalformedDataException if the piece is invalid; this builder is then unusable */
+    public HistoryBuilder addPiece(ByteBuf input, int formatVersion, long nowMs) {
+        if (!input.isReadable()) {
+            return this;
+        }
+        for (int count = ElementCounts.readCount(input, HistoryImage.MARKER_BYTES); count > 0; count--) {
+            LogPosition previous = getLastMarker();
+            LogPosition marker = new LogPosition(input.readInt(), input.readLong());
+            checkFormat(
+                    marker.epoch() > previous.epoch() && marker.offset() >= previous.offset(),
+                    "Epoch markers are not ascending",
+                    previous,
+                    marker);
+            markers.add(marker);
+        }
+        producers.decodePiece(input, formatVersion, nowMs);
+        return this;
+    }
+
+    /** Returns {@link LogPosition#EMPTY} if there is no marker. */
+    public LogPosition getLastMarker() {
+        return markers.isEmpty() ? LogPosition.EMPTY : markers.getLast();
+    }
+
+    public HistoryImage createImage(long nowMs) {
+        return new HistoryImage(List.copyOf(markers), producers.captureCommittedRows(nowMs));
+    }
+
+    /** Replaces the content of both tables. This builder is unusable afterwards. */
+    public void moveTo(EpochTable epochTable, ProducerTable producerTable) {
+        epochTable.replaceMarkers(markers);
+        producerTable.replaceWith(producers);
+    }
+}

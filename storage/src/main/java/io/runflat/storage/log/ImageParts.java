@@ -1,0 +1,45 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.storage.file.FormatVersion;
+import io.runflat.storage.history.HistoryBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The checkpoint records that precede a log's state, as they are read. They restore a {@link LogImage}. */
+public final class ImageParts {
+    final HistoryBuilder history = new HistoryBuilder();
+    final List<ByteBuf> unflushedRuns = new ArrayList<>();
+
+    @Nullable
+    HistoryBuilder receivedHistory;
+
+    private final long nowMs;
+    private int recordCount;
+
+    ImageParts(long nowMs) {
+        this.nowMs = nowMs;
+    }
+
+    public int getRecordCount() {
+        return recordCount;
+    }
+
+    public void addRun(ByteBuf batches) {
+        recordCount++;
+        unflushedRuns.add(batches);
+    }
+
+    public void addHistoryPiece(ByteBuf piece) {
+        recordCount++;
+        history.addPiece(piece, FormatVersion.CURRENT, nowMs);
+    }
+
+    public void addReceivedHistoryPiece(ByteBuf piece) {
+        recordCount++;
+        receivedHistory = Objects.requireNonNullElseGet(receivedHistory, HistoryBuilder::new)
+                .addPiece(piece, FormatVersion.CURRENT, nowMs);
+    }
+}
