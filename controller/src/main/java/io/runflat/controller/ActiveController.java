@@ -95,7 +95,7 @@ final class ActiveController {
         this.random = random;
         this.writer = writer;
         this.state = writer.getState();
-        this.partitions = new PartitionControl(writer);
+        this.partitions = new PartitionControl(writer, config.substitutes());
         this.brokers = new BrokerControl(
                 config.sessionTimeoutMs(),
                 config.witnessIntervalMs(),

@@ -1,6 +1,7 @@
 package io.runflat.controller;
 
 import io.runflat.common.Endpoint;
+import io.runflat.controller.partition.SubstituteConfig;
 import java.util.SortedMap;
 
 /**
@@ -23,7 +24,8 @@ public record ControllerConfig(
         int placementWidth,
         boolean autoLeaderRebalance,
         long leaderRebalanceIntervalMs,
-        long witnessIntervalMs) {
+        long witnessIntervalMs,
+        SubstituteConfig substitutes) {
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
     public static final long DEFAULT_RECOVERY_WAIT_MS = 10_000;
     public static final int DEFAULT_PLACEMENT_WIDTH = 6;
@@ -38,7 +40,8 @@ public record ControllerConfig(
             long sessionTimeoutMs,
             long recoveryWaitMs,
             int placementWidth,
-            boolean autoLeaderRebalance) {
+            boolean autoLeaderRebalance,
+            SubstituteConfig substitutes) {
         this(
                 nodeId,
                 clusterId,
@@ -48,6 +51,7 @@ public record ControllerConfig(
                 placementWidth,
                 autoLeaderRebalance,
                 DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
-                DEFAULT_WITNESS_INTERVAL_MS);
+                DEFAULT_WITNESS_INTERVAL_MS,
+                substitutes);
     }
 }

@@ -33,7 +33,8 @@ final class TestBroker {
         this.directory = directory;
         process = cluster.scheduler.createProcess(endpoint.host());
         lifecycle = new BrokerLifecycle(
-                new BrokerIdentity(brokerId, clusterId, null, Map.of("PLAINTEXT", endpoint), endpoint, 1),
+                new BrokerIdentity(
+                        brokerId, clusterId, cluster.getRack(brokerId), Map.of("PLAINTEXT", endpoint), endpoint, 1),
                 TestCluster.VOTERS,
                 process.createLoop("control"),
                 cluster.network.createTransport(process, endpoint),

@@ -8,6 +8,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ClusterMember;
 import io.runflat.controller.client.ControllerClient;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.protocol.AlterPartitionsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
@@ -23,12 +24,16 @@ import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.network.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** Three production controllers and some {@link TestBroker}s on simulated time. */
 final class TestCluster {
@@ -55,8 +60,25 @@ final class TestCluster {
     private final ControllerClient client;
     private int leaderId;
 
-    /** The brokers have the IDs 1 to {@code brokerCount}. */
+    /** The controllers negotiate protocol version 1 with these endpoints. */
+    final Set<Endpoint> oldEndpoints = new HashSet<>();
+
+    private final SubstituteConfig substituteConfig;
+    private final IntFunction<String> rackByBroker;
+
+    /** The brokers have the IDs 1 to {@code brokerCount}, no racks, and get no substitutes. */
     TestCluster(int brokerCount) {
+        this(brokerCount, new SubstituteConfig(false, 0, 0), _ -> null, _ -> {});
+    }
+
+    TestCluster(
+            int brokerCount,
+            SubstituteConfig substituteConfig,
+            IntFunction<String> rackByBroker,
+            Consumer<TestCluster> beforeStart) {
+        this.substituteConfig = substituteConfig;
+        this.rackByBroker = rackByBroker;
+        beforeStart.accept(this);
         restartControllers(log, CLUSTER_ID);
         SimulatedProcess clientProcess = scheduler.createProcess("client");
         clientLoop = clientProcess.createLoop("main");
@@ -84,9 +106,10 @@ final class TestCluster {
                             ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
                             ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
                             ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
-                            /* autoLeaderRebalance= */ true),
+                            /* autoLeaderRebalance= */ true,
+                            substituteConfig),
                     loop,
-                    network.createTransport(process, endpoint),
+                    new OldVersionTransport(network.createTransport(process, endpoint), oldEndpoints),
                     log.createMember(nodeId, loop),
                     scheduler.createRandom(),
                     controllerErrors::add);
@@ -108,6 +131,10 @@ final class TestCluster {
 
     TestDirectory createDirectory() {
         return new TestDirectory(scheduler.createRandom());
+    }
+
+    String getRack(int brokerId) {
+        return rackByBroker.apply(brokerId);
     }
 
     TestBroker getBroker(int brokerId) {
@@ -191,13 +218,24 @@ final class TestCluster {
 
     /** Creates the request that the current leader would send now. */
     AlterPartitionsRequest createProposal(PartitionId partitionId, Action action, Integer... isr) {
+        return createProposal(partitionId, action, List.of(isr), null);
+    }
+
+    AlterPartitionsRequest createProposal(
+            PartitionId partitionId, Action action, List<Integer> isr, List<Integer> incompleteReplicas) {
         PartitionInfo partition = getPartition(partitionId);
-        List<Admission> admissions = List.of(isr).stream()
+        List<Admission> admissions = isr.stream()
                 .filter(id -> !partition.isr().contains(id))
                 .map(id -> new Admission(id, getBroker(id).getEpoch(), getBroker(id).directory.id))
                 .toList();
         Proposal proposal = new Proposal(
-                partitionId, partition.leaderEpoch(), partition.partitionEpoch(), action, List.of(isr), admissions);
+                partitionId,
+                partition.leaderEpoch(),
+                partition.partitionEpoch(),
+                action,
+                isr,
+                admissions,
+                incompleteReplicas);
         return new AlterPartitionsRequest(
                 partition.leader(), getBroker(partition.leader()).getEpoch(), List.of(proposal));
     }

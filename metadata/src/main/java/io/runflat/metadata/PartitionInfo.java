@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param recovering whether replicas must report their positions for a recovery election
  * @param forcedElectionEpoch the last leader epoch that began with a forced, possibly lossy election, or -1
  * @param addingReplicas the replicas that the partition did not have before the current reassignment
- * @param substitutes at most one per slot is not retiring; null only in metadata of cluster version 1
+ * @param substitutes a slot has at most one temporary and one permanent one; null only in metadata of cluster version 1
  * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
  */
 public record PartitionInfo(
@@ -114,6 +114,13 @@ public record PartitionInfo(
                 : isr.stream().filter(this::isComplete).toList();
     }
 
+    /** Returns the ISR as users see it: the assigned replicas that hold the whole log. */
+    public List<Integer> getCompleteAssignedIsr() {
+        return substitutes().isEmpty()
+                ? getCompleteIsr()
+                : getCompleteIsr().stream().filter(id -> getSlot(id) == id).toList();
+    }
+
     public @Nullable Substitute findSubstitute(int brokerId) {
         for (Substitute substitute : substitutes()) {
             if (substitute.brokerId() == brokerId) {
@@ -123,14 +130,19 @@ public record PartitionInfo(
         return null;
     }
 
-    /** Returns the substitute in {@code slot} that is not retiring. */
-    public @Nullable Substitute findActiveSubstitute(int slot) {
+    public @Nullable Substitute findSlotSubstitute(int slot, Substitute.Role role) {
         for (Substitute substitute : substitutes()) {
-            if (substitute.originalId() == slot && !substitute.isRetiring()) {
+            if (substitute.originalId() == slot && substitute.role() == role) {
                 return substitute;
             }
         }
         return null;
+    }
+
+    /** Returns the member that is meant to stay in {@code slot}: its permanent substitute, or else the assigned replica. */
+    public int getSlotOwner(int slot) {
+        Substitute permanent = findSlotSubstitute(slot, Substitute.Role.PERMANENT);
+        return permanent == null ? slot : permanent.brokerId();
     }
 
     public int getSlot(int brokerId) {
@@ -153,11 +165,15 @@ public record PartitionInfo(
         return NO_BROKER;
     }
 
-    /** Returns whether the controller wants this replica, and no other member of its slot, in the ISR. */
-    public boolean isPreferredMember(int brokerId) {
+    /** Returns the member of the slot of {@code brokerId} that the controller wants in the ISR. */
+    public int getPreferredMember(int brokerId) {
         int slot = getSlot(brokerId);
-        Substitute active = findActiveSubstitute(slot);
-        return brokerId == (active == null ? slot : active.brokerId());
+        Substitute temporary = findSlotSubstitute(slot, Substitute.Role.TEMPORARY);
+        return temporary == null ? getSlotOwner(slot) : temporary.brokerId();
+    }
+
+    public boolean isPreferredMember(int brokerId) {
+        return brokerId == getPreferredMember(brokerId);
     }
 
     /** Returns whether a replica outside the ISR should be admitted once it has caught up, by a swap if necessary. */
@@ -168,9 +184,7 @@ public record PartitionInfo(
 
     /** Returns whether the replica is meant to stay, so that copying its absent ranges is useful. */
     public boolean shouldBackfill(int brokerId) {
-        int slot = getSlot(brokerId);
-        Substitute active = findActiveSubstitute(slot);
-        return brokerId == (active != null && active.role() == Substitute.Role.PERMANENT ? active.brokerId() : slot);
+        return brokerId == getSlotOwner(getSlot(brokerId));
     }
 
     /**

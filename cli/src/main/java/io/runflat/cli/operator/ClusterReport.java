@@ -9,6 +9,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +24,7 @@ record ClusterReport(
         String clusterId,
         Health health,
         long metadataVersion,
+        int clusterVersion,
         List<Controller> controllers,
         List<Broker> brokers,
         Map<String, String> defaultBrokerSettings,
@@ -32,7 +34,8 @@ record ClusterReport(
         List<Summary> belowMinIsrPartitions,
         List<Summary> underReplicatedPartitions,
         List<Summary> damagedPartitions,
-        List<Summary> reassigningPartitions) {
+        List<Summary> reassigningPartitions,
+        List<Summary> substitutedPartitions) {
 
     enum Health {
         HEALTHY,
@@ -52,13 +55,14 @@ record ClusterReport(
             String state,
             boolean cordoned,
             long replicaCount,
+            long substituteCount,
             long leaderCount,
             List<Directory> directories,
             Map<String, String> settings) {
 
         /** A drained broker may be stopped. */
         boolean isHealthy() {
-            return (cordoned && replicaCount == 0)
+            return (cordoned && replicaCount + substituteCount == 0)
                     || (state.equals("serving")
                             && directories.stream()
                                     .allMatch(directory -> directory.health() == DirectoryHealth.HEALTHY));
@@ -91,6 +95,7 @@ record ClusterReport(
                 clusterId,
                 isAvailable ? health : Health.UNAVAILABLE,
                 image.version(),
+                image.clusterVersion(),
                 controllers,
                 brokers,
                 image.overrides().getValues(BrokerOverrides.CLUSTER_DEFAULT),
@@ -100,11 +105,12 @@ record ClusterReport(
                 belowMinIsr,
                 underReplicated,
                 damaged,
-                selectPartitions(image, partitions, NamedPartition::isReassigning));
+                selectPartitions(image, partitions, NamedPartition::isReassigning),
+                selectPartitions(image, partitions, NamedPartition::hasSubstitutes));
     }
 
     String describeHealth() {
-        return "%s: %d of %d controllers, %d of %d brokers; %d partitions: %d offline, %d below min.insync.replicas, %d under-replicated, %d damaged, %d reassigning"
+        return "%s: %d of %d controllers, %d of %d brokers; %d partitions: %d offline, %d below min.insync.replicas, %d under-replicated, %d damaged, %d reassigning%s"
                 .formatted(
                         health,
                         controllers.stream().filter(Controller::isHealthy).count(),
@@ -116,11 +122,19 @@ record ClusterReport(
                         belowMinIsrPartitions.size(),
                         underReplicatedPartitions.size(),
                         damagedPartitions.size(),
-                        reassigningPartitions.size());
+                        reassigningPartitions.size(),
+                        substitutedPartitions.isEmpty()
+                                ? ""
+                                : ", " + substitutedPartitions.size() + " with substitutes");
     }
 
     void printText(PrintWriter output) {
         output.println("Cluster " + clusterId + " is " + describeHealth());
+        if (clusterVersion < ClusterVersion.LATEST) {
+            output.printf(
+                    "Cluster version %d rises to %d once every controller and registered broker runs this release%n",
+                    clusterVersion, ClusterVersion.LATEST);
+        }
         output.println();
         printTable(
                 output,
@@ -135,7 +149,16 @@ record ClusterReport(
         output.println();
         printTable(
                 output,
-                List.of("BROKER", "ADDRESS", "RACK", "STATE", "REPLICAS", "LEADERS", "DIRECTORIES", "DYNAMIC SETTINGS"),
+                List.of(
+                        "BROKER",
+                        "ADDRESS",
+                        "RACK",
+                        "STATE",
+                        "REPLICAS",
+                        "SUBSTITUTES",
+                        "LEADERS",
+                        "DIRECTORIES",
+                        "DYNAMIC SETTINGS"),
                 brokers.stream().map(ClusterReport::createRow).toList());
         if (!defaultBrokerSettings.isEmpty()) {
             output.println("Dynamic settings of all brokers: " + defaultBrokerSettings);
@@ -145,6 +168,7 @@ record ClusterReport(
         printPartitions(output, "Under-replicated", underReplicatedPartitions);
         printPartitions(output, "Damaged", damagedPartitions);
         printPartitions(output, "Reassigning", reassigningPartitions);
+        printPartitions(output, "With substitutes", substitutedPartitions);
     }
 
     private static List<?> createRow(Broker broker) {
@@ -154,6 +178,7 @@ record ClusterReport(
                 Objects.toString(broker.rack(), "-"),
                 broker.state(),
                 broker.replicaCount(),
+                broker.substituteCount(),
                 broker.leaderCount(),
                 broker.directories().stream()
                         .map(directory -> directory.health().name().toLowerCase(Locale.ROOT))
@@ -185,7 +210,11 @@ record ClusterReport(
                 broker.fenced() ? "fenced" : unfencedState,
                 image.overrides().isCordoned(broker.id()),
                 partitions.stream()
-                        .filter(partition -> partition.info().replicas().contains(broker.id()))
+                        .filter(partition ->
+                                partition.info().getAssignedReplicas().contains(broker.id()))
+                        .count(),
+                partitions.stream()
+                        .filter(partition -> partition.info().findSubstitute(broker.id()) != null)
                         .count(),
                 partitions.stream()
                         .filter(partition -> partition.info().leader() == broker.id())

@@ -4,7 +4,10 @@ import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A partition with the name of its topic. */
@@ -18,10 +21,12 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
             List<Integer> isr,
             int minInsyncReplicas,
             List<Integer> targetReplicas,
-            List<Integer> damagedReplicas) {
+            List<Integer> damagedReplicas,
+            List<Integer> incompleteReplicas,
+            List<Substitute> substitutes) {
         @Override
         public String toString() {
-            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s"
+            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s"
                     .formatted(
                             topic,
                             partition,
@@ -30,7 +35,19 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                             isr,
                             minInsyncReplicas,
                             targetReplicas.isEmpty() ? "" : ", moving to " + targetReplicas,
-                            damagedReplicas.isEmpty() ? "" : ", damaged on " + damagedReplicas);
+                            damagedReplicas.isEmpty() ? "" : ", damaged on " + damagedReplicas,
+                            incompleteReplicas.isEmpty() ? "" : ", incomplete on " + incompleteReplicas,
+                            substitutes.stream()
+                                    .map(Summary::describeSubstitute)
+                                    .collect(Collectors.joining()));
+        }
+
+        private static String describeSubstitute(Substitute substitute) {
+            return ", %s substitute %d for %d"
+                    .formatted(
+                            substitute.role().name().toLowerCase(Locale.ROOT),
+                            substitute.brokerId(),
+                            substitute.originalId());
         }
     }
 
@@ -53,10 +70,16 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
         return !info.targetReplicas().isEmpty();
     }
 
-    /** A replica that a reassignment is still adding does not count as missing. */
+    /** A replica that a reassignment is still adding does not count as missing. One that is incomplete or substituted does. */
     boolean isUnderReplicated(ClusterImage image) {
-        return getWritableIsr(image).size()
-                < info.replicas().size() - info.addingReplicas().size();
+        return getWritableIsr(image).stream()
+                        .filter(info.getCompleteAssignedIsr()::contains)
+                        .count()
+                < info.getAssignedReplicas().size() - info.addingReplicas().size();
+    }
+
+    boolean hasSubstitutes() {
+        return !info.substitutes().isEmpty();
     }
 
     boolean isBelowMinIsr(ClusterImage image) {
@@ -69,13 +92,14 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
             return info.replicas().contains(brokerId);
         }
         List<Integer> damagedReplicas = getDamagedReplicas(image);
-        long otherHealthyCount = info.isr().stream()
+        long otherHealthyCount = info.getCompleteIsr().stream()
                 .filter(id -> id != brokerId
                         && !damagedReplicas.contains(id)
                         && ClusterSession.requireBroker(image, id).isAdmissible(info.getDirectoryId(id)))
                 .count();
-        // A replica outside the ISR may have the only good copy of a damaged range.
-        List<Integer> neededReplicas = damagedReplicas.isEmpty() ? info.isr() : info.replicas();
+        // A replica outside the ISR may have the only good copy of a damaged or absent range.
+        List<Integer> neededReplicas =
+                damagedReplicas.isEmpty() && info.incompleteReplicas().isEmpty() ? info.isr() : info.replicas();
         return neededReplicas.contains(brokerId) && otherHealthyCount < info.minInsyncReplicas();
     }
 
@@ -84,11 +108,13 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                 topic,
                 id.index(),
                 info.leader(),
-                info.replicas(),
+                info.getAssignedReplicas(),
                 getWritableIsr(image),
                 info.minInsyncReplicas(),
                 info.targetReplicas(),
-                getDamagedReplicas(image));
+                getDamagedReplicas(image),
+                info.incompleteReplicas(),
+                info.substitutes());
     }
 
     /** The replicas that cannot read some committed records. They may be in the ISR. */

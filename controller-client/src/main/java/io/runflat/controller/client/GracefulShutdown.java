@@ -6,7 +6,10 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import java.util.concurrent.CompletableFuture;
 
-/** Waits until the controller has moved every leadership that another replica can take. Belongs to the control loop. */
+/**
+ * Waits until the controller has moved every leadership that another replica can take, and until substitutes have taken
+ * this broker's slots in the ISRs. Belongs to the control loop.
+ */
 final class GracefulShutdown {
     /** Lets clients learn the new leaders from this broker's refusals. */
     private static final long LEADER_HINT_PERIOD_MS = 200;
@@ -14,12 +17,17 @@ final class GracefulShutdown {
     /** Long enough for a controller failover. */
     private static final long MAX_TIME_WITHOUT_CONTROLLER_MS = 3_000;
 
+    /** A substitute that has not caught up by then is admitted after this broker has stopped. */
+    private static final long SWAP_TIMEOUT_MS = 5_000;
+
     private final int brokerId;
     private final EventLoop loop;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private boolean started;
     private boolean handedOver;
+    private boolean swapTimedOut;
     private long timeWithoutControllerMs;
+    private ClusterImage appliedImage = ClusterImage.EMPTY;
 
     GracefulShutdown(int brokerId, EventLoop loop) {
         this.brokerId = brokerId;
@@ -37,11 +45,16 @@ final class GracefulShutdown {
     void start(long timeoutMs) {
         started = true;
         loop.scheduleMs(timeoutMs, this::finishShutdown);
+        loop.scheduleMs(SWAP_TIMEOUT_MS, () -> {
+            swapTimedOut = true;
+            handleAppliedImage(appliedImage);
+        });
     }
 
     void handleAppliedImage(ClusterImage image) {
+        appliedImage = image;
         BrokerInfo broker = image.brokers().get(brokerId);
-        if (started && !handedOver && broker != null && broker.shuttingDown() && !hasPendingHandover(image)) {
+        if (started && !handedOver && broker != null && broker.shuttingDown() && !hasPendingChange(image)) {
             handedOver = true;
             loop.scheduleMs(LEADER_HINT_PERIOD_MS, this::finishShutdown);
         }
@@ -58,10 +71,20 @@ final class GracefulShutdown {
         completion.complete(null);
     }
 
-    private boolean hasPendingHandover(ClusterImage image) {
+    private boolean hasPendingChange(ClusterImage image) {
         return image.topics().values().stream()
                 .flatMap(topic -> topic.partitions().stream())
-                .anyMatch(partition ->
-                        partition.leader() == brokerId && partition.handoverTarget() != PartitionInfo.NO_BROKER);
+                .anyMatch(partition -> partition.leader() == brokerId
+                        ? partition.handoverTarget() != PartitionInfo.NO_BROKER
+                        : !swapTimedOut && isAwaitingSwap(image, partition));
+    }
+
+    private boolean isAwaitingSwap(ClusterImage image, PartitionInfo partition) {
+        BrokerInfo successor = image.brokers().get(partition.getPreferredMember(brokerId));
+        return partition.isr().contains(brokerId)
+                && partition.leader() != PartitionInfo.NO_BROKER
+                && successor != null
+                && !successor.fenced()
+                && !successor.shuttingDown();
     }
 }

@@ -167,7 +167,7 @@ public final class IsrProposals {
             return INELIGIBLE_REPLICA;
         }
         for (int brokerId : released) {
-            Substitute promoted = partition.findActiveSubstitute(brokerId);
+            Substitute promoted = partition.findSlotSubstitute(brokerId, Substitute.Role.PERMANENT);
             if (promoted == null) {
                 CodeProbes.recordHit("controller.substitute_released");
                 change.removeSubstitute(brokerId);

@@ -3,11 +3,13 @@ package io.runflat.controller.partition;
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
 import java.util.List;
 
 /**
  * Fits the leader, the handover and the ISR of a partition to the condition of its replicas. It only picks from the ISR
- * and only removes from it, which is always safe because every ISR member holds all committed records.
+ * and only removes from it, which is always safe because every ISR member has the log up to the high watermark.
+ * An incomplete member can lead, but must fetch its absent ranges before it serves them.
  */
 final class LeadershipPolicy {
     private final MetadataState state;
@@ -34,15 +36,29 @@ final class LeadershipPolicy {
                 : ReplicaCondition.UNAVAILABLE;
     }
 
-    /** Returns the available ISR member in the best condition, or {@code NO_BROKER}. */
+    /** Returns the available ISR member that is best suited to lead, or {@code NO_BROKER}. */
     int findBestIsrMember(PartitionChange change) {
         int best = NO_BROKER;
         for (int brokerId : change.getLeaderPreference()) {
-            if (getCondition(change, brokerId).isBetterThan(getCondition(change, best))) {
+            if (isBetterLeader(change, brokerId, best)) {
                 best = brokerId;
             }
         }
         return best;
+    }
+
+    /** Compares the condition, then completeness, then the preference within the slot: a leader cannot be swapped out. */
+    private boolean isBetterLeader(PartitionChange change, int brokerId, int otherId) {
+        ReplicaCondition condition = getCondition(change, brokerId);
+        ReplicaCondition otherCondition = getCondition(change, otherId);
+        if (condition != otherCondition || condition == ReplicaCondition.UNAVAILABLE) {
+            return condition.isBetterThan(otherCondition);
+        }
+        if (change.isComplete(brokerId) != change.isComplete(otherId)) {
+            return change.isComplete(brokerId);
+        }
+        PartitionInfo partition = change.getCurrent();
+        return partition.isPreferredMember(brokerId) && !partition.isPreferredMember(otherId);
     }
 
     /** Removes unhealthy followers, the worst first, while more than the minimum remain. */
@@ -52,7 +68,9 @@ final class LeadershipPolicy {
             ReplicaCondition worstCondition = ReplicaCondition.HEALTHY;
             for (int brokerId : change.getIsr()) {
                 ReplicaCondition condition = getCondition(change, brokerId);
-                if (brokerId != change.getLeader() && worstCondition.isBetterThan(condition)) {
+                if (brokerId != change.getLeader()
+                        && worstCondition.isBetterThan(condition)
+                        && !isAwaitingSwap(change, brokerId)) {
                     worst = brokerId;
                     worstCondition = condition;
                 }
@@ -64,11 +82,18 @@ final class LeadershipPolicy {
         }
     }
 
+    private boolean isAwaitingSwap(PartitionChange change, int brokerId) {
+        int successor = change.getCurrent().getPreferredMember(brokerId);
+        return getCondition(change, brokerId).staysUntilSwap()
+                && ReplicaCondition.evaluateCandidate(state.getBroker(successor), change.getDirectoryId(successor))
+                        == ReplicaCondition.HEALTHY;
+    }
+
     /** Keeps a handover to a healthy replica. Otherwise there is one if a replica is better than the leader or replaces it. */
     private void updateHandover(PartitionChange change) {
         if (getCondition(change, change.getHandoverTarget()) != ReplicaCondition.HEALTHY) {
             int best = findBestIsrMember(change);
-            boolean isImprovement = getCondition(change, best).isBetterThan(getCondition(change, change.getLeader()));
+            boolean isImprovement = isBetterLeader(change, best, change.getLeader());
             change.setHandoverTarget(isImprovement || canReplaceRemovedLeader(change, best) ? best : NO_BROKER);
         }
     }
@@ -79,6 +104,7 @@ final class LeadershipPolicy {
         return targetReplicas.contains(successor)
                 && !targetReplicas.contains(change.getLeader())
                 && change.getIsr().containsAll(targetReplicas)
+                && targetReplicas.stream().allMatch(change::isComplete)
                 && getCondition(change, successor) == ReplicaCondition.HEALTHY;
     }
 }

@@ -40,12 +40,14 @@ public final class PartitionControl {
     private final MetadataWriter writer;
     private final MetadataState state;
     private final LeadershipPolicy policy;
+    private final SubstituteControl substitutes;
     private final Map<PartitionId, Handover> handovers = new LinkedHashMap<>();
 
-    public PartitionControl(MetadataWriter writer) {
+    public PartitionControl(MetadataWriter writer, SubstituteConfig substituteConfig) {
         this.writer = writer;
         this.state = writer.getState();
         this.policy = new LeadershipPolicy(state);
+        this.substitutes = new SubstituteControl(substituteConfig, state, policy, this::writeChange);
         state.forEachPartition((partitionId, partition) -> {
             if (partition.handoverTarget() != NO_BROKER) {
                 handovers.put(partitionId, new Handover(writer.getWrittenVersion(), handovers.isEmpty()));
@@ -112,8 +114,9 @@ public final class PartitionControl {
         }
     }
 
-    /** Called after the broker's condition changed. */
+    /** Called after the broker's condition changed. Substitutes come first, so that a stopping replica waits for its own. */
     public void reconcileBroker(int brokerId) {
+        substitutes.reconcilePartitions();
         state.forEachPartition((partitionId, partition) -> {
             if (partition.isr().contains(brokerId)) {
                 writeChange(partitionId, new PartitionChange(partition));
@@ -134,6 +137,7 @@ public final class PartitionControl {
 
     /** An unresponsive leader keeps its partitions until it is fenced; see {@link PreferredElections#advanceTime}. */
     public void advanceTime(long elapsedMs, IntPredicate isBrokerUnresponsive) {
+        substitutes.advanceTime(elapsedMs);
         List<PartitionId> expired = new ArrayList<>();
         handovers.forEach((partitionId, handover) -> {
             if (handover.version <= writer.getCommittedVersion()) {

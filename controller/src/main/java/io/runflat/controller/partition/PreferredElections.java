@@ -105,7 +105,8 @@ public final class PreferredElections {
         if (!isHealthyIsrMember(partition, preferred)) {
             throw new RefusalException(
                     ControllerError.PREFERRED_LEADER_NOT_AVAILABLE,
-                    "Preferred replica " + preferred + " is not a healthy member of the ISR " + partition.isr());
+                    "Preferred replica " + preferred + " is not a healthy and complete member of the ISR "
+                            + partition.isr());
         }
         if (!dryRun) {
             startHandover(target.partitionId(), partition, preferred);
@@ -123,7 +124,8 @@ public final class PreferredElections {
     }
 
     private boolean isHealthyIsrMember(PartitionInfo partition, int brokerId) {
-        return partition.isr().contains(brokerId)
+        return partition.getCompleteIsr().contains(brokerId)
+                && partition.isPreferredMember(brokerId)
                 && state.getBroker(brokerId).isAdmissible(partition.getDirectoryId(brokerId));
     }
 

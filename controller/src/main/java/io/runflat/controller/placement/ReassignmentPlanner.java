@@ -108,7 +108,7 @@ public final class ReassignmentPlanner {
 
     /** Returns the replicas that the partition has once any reassignment in progress is complete. */
     public static List<Integer> getFinalReplicas(PartitionInfo partition) {
-        return partition.targetReplicas().isEmpty() ? partition.replicas() : partition.targetReplicas();
+        return partition.targetReplicas().isEmpty() ? partition.getAssignedReplicas() : partition.targetReplicas();
     }
 
     /**

@@ -106,7 +106,7 @@ public final class ReplicaPlacer {
     }
 
     private List<Node> getUncordonedReplicas(PartitionInfo partition) {
-        return partition.replicas().stream()
+        return partition.getAssignedReplicas().stream()
                 .filter(nodesById::containsKey)
                 .map(this::getNode)
                 .toList();

@@ -173,7 +173,7 @@ public final class ReplicaAdminApis implements ApiFamily {
                             .partitions()
                             .add(new OngoingPartitionReassignment()
                                     .setPartitionIndex(index)
-                                    .setReplicas(info.replicas())
+                                    .setReplicas(info.getAssignedReplicas())
                                     .setAddingReplicas(info.addingReplicas())
                                     .setRemovingReplicas(info.getRemovingReplicas()));
                 }

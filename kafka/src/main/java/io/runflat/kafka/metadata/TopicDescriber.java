@@ -56,23 +56,31 @@ final class TopicDescriber {
         return partitions;
     }
 
+    /**
+     * Hides substitutes and incomplete ISR members, so that a restart tool waits until the assigned replicas hold the
+     * whole log. The leader may thus be in neither list; it is in the ISR if that would otherwise be empty.
+     */
     private MetadataResponsePartition describePartition(PartitionInfo info) {
         boolean hasLeader = liveBrokers.containsKey(info.leader());
         MetadataResponsePartition partition = new MetadataResponsePartition()
                 .setErrorCode((hasLeader ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code())
                 .setLeaderId(hasLeader ? info.leader() : PartitionInfo.NO_BROKER)
                 .setLeaderEpoch(info.leaderEpoch())
-                .setReplicaNodes(info.replicas())
-                .setIsrNodes(info.isr());
+                .setReplicaNodes(info.getAssignedReplicas())
+                .setIsrNodes(info.getCompleteAssignedIsr());
         List<Integer> offline = partition.offlineReplicas();
-        for (int i = 0; i < info.replicas().size(); i++) {
+        for (int i = 0; i < partition.replicaNodes().size(); i++) {
             if (isOffline(info.replicas().get(i), info.directories().get(i))) {
                 offline.add(info.replicas().get(i));
             }
         }
         if (!offline.isEmpty()) {
-            partition.setIsrNodes(
-                    info.isr().stream().filter(id -> !offline.contains(id)).toList());
+            partition.setIsrNodes(partition.isrNodes().stream()
+                    .filter(id -> !offline.contains(id))
+                    .toList());
+        }
+        if (hasLeader && partition.isrNodes().isEmpty()) {
+            partition.setIsrNodes(List.of(info.leader()));
         }
         return partition;
     }

@@ -3,6 +3,7 @@ package io.runflat.server.config;
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.controller.client.BrokerIdentity;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.metadata.TopicDefaults;
@@ -103,7 +104,11 @@ public final class NodeConfig {
                 values.getValue(Settings.BROKER_SESSION_TIMEOUT_MS),
                 values.getValue(Settings.RECOVERY_ELECTION_WAIT_MS),
                 values.getValue(Settings.REPLICA_PLACEMENT_WIDTH),
-                values.getValue(Settings.AUTO_LEADER_REBALANCE_ENABLE));
+                values.getValue(Settings.AUTO_LEADER_REBALANCE_ENABLE),
+                new SubstituteConfig(
+                        values.getValue(Settings.SUBSTITUTE_ENABLE),
+                        values.getValue(Settings.SUBSTITUTE_RETURN_DELAY_MS),
+                        values.getValue(Settings.SUBSTITUTE_GRACE_PERIOD_MS)));
     }
 
     public BrokerNodeConfig createBrokerNodeConfig() {

@@ -9,6 +9,7 @@ import static java.lang.Integer.MAX_VALUE;
 
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.validation.TopicValidation;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.metadata.TopicDefaults;
@@ -276,6 +277,24 @@ final class Settings {
             ValueFormat.BOOLEAN,
             true,
             "Whether leadership returns to the preferred replicas automatically.");
+    static final Setting<Boolean> SUBSTITUTE_ENABLE = define(
+            "substitute.enable",
+            CONTROLLER,
+            ValueFormat.BOOLEAN,
+            SubstituteConfig.DEFAULT.enabled(),
+            "Whether a replica that is down, failed, degraded or stopping gets a substitute on another broker.");
+    static final Setting<Integer> SUBSTITUTE_RETURN_DELAY_MS = define(
+            "substitute.return.delay.ms",
+            CONTROLLER,
+            createIntRange(0, 3_600_000),
+            SubstituteConfig.DEFAULT.returnDelayMs(),
+            "How long a recovered replica stays healthy before it displaces its substitute. A restarted broker waits a tenth of this.");
+    static final Setting<Integer> SUBSTITUTE_GRACE_PERIOD_MS = define(
+            "substitute.grace.period.ms",
+            CONTROLLER,
+            createIntRange(1_000, MAX_VALUE),
+            SubstituteConfig.DEFAULT.gracePeriodMs(),
+            "The outage after which a replica is copied to another broker and replaced permanently.");
 
     static final Setting<Integer> LOG_RETENTION_MINUTES = define(
             "log.retention.minutes",

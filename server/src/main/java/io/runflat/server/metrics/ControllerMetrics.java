@@ -68,7 +68,7 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         return broker.shuttingDown() ? BrokerState.SHUTTING_DOWN : BrokerState.SERVING;
     }
 
-    /** A replica that a reassignment is still adding does not make the partition under-replicated. */
+    /** A replica that a reassignment is still adding does not make the partition under-replicated. An incomplete or substituted one does. */
     private static PartitionState getPartitionState(ClusterImage image, PartitionInfo partition) {
         if (partition.leader() == PartitionInfo.NO_BROKER) {
             return PartitionState.OFFLINE;
@@ -76,8 +76,9 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         if (partition.lacksWritableReplicas(brokerId -> image.brokers().get(brokerId))) {
             return PartitionState.UNDER_MIN_ISR;
         }
-        boolean lacksReplica = partition.isr().size()
-                < partition.replicas().size() - partition.addingReplicas().size();
+        boolean lacksReplica = partition.getCompleteAssignedIsr().size()
+                < partition.getAssignedReplicas().size()
+                        - partition.addingReplicas().size();
         return lacksReplica ? PartitionState.UNDER_REPLICATED : PartitionState.HEALTHY;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.kafka.config.KafkaServerConfig.BrokerSetting;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ class NodeConfigTest {
                         ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
                         ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
                         ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
-                        /* autoLeaderRebalance= */ true));
+                        /* autoLeaderRebalance= */ true,
+                        SubstituteConfig.DEFAULT));
     }
 
     @ParameterizedTest

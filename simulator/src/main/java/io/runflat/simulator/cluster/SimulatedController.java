@@ -25,7 +25,8 @@ public final class SimulatedController extends SimulatedMachine {
                 ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
                 cluster.getConfig().autoLeaderRebalance(),
                 ControllerConfig.DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
-                cluster.getConfig().witnessIntervalMs());
+                cluster.getConfig().witnessIntervalMs(),
+                cluster.getConfig().substitutes());
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,

@@ -1,6 +1,7 @@
 package io.runflat.simulator.cluster;
 
 import io.runflat.controller.ControllerConfig;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.storage.StorageConfig;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,7 @@ public record SimulationConfig(
         long recoveryWaitMs,
         long witnessIntervalMs,
         boolean autoLeaderRebalance,
+        SubstituteConfig substitutes,
         StorageConfig storage,
         int faultPhaseMs,
         int faultIntervalMs,
@@ -72,6 +74,7 @@ public record SimulationConfig(
                         : Randomness.drawLogUniform(random, 100, (int) ControllerConfig.DEFAULT_RECOVERY_WAIT_MS),
                 Randomness.drawLogUniform(random, 300, (int) ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS),
                 random.nextBoolean(),
+                drawSubstituteConfig(random),
                 drawStorageConfig(random, memoryPressure),
                 random.nextInt(5_000, 20_000),
                 Randomness.drawLogUniform(random, 150, 2_000),
@@ -87,6 +90,16 @@ public record SimulationConfig(
      */
     public boolean toleratesUndetectedLoss() {
         return recoveryWaitMs == UNLIMITED_RECOVERY_WAIT_MS;
+    }
+
+    /** In half of the runs, the grace period is short enough for permanent replacements. */
+    private static SubstituteConfig drawSubstituteConfig(RandomGenerator random) {
+        return new SubstituteConfig(
+                random.nextInt(8) != 0 && SubstituteConfig.DEFAULT.enabled(),
+                Randomness.drawLogUniform(random, 50, 2_000),
+                random.nextBoolean()
+                        ? SubstituteConfig.DEFAULT.gracePeriodMs()
+                        : Randomness.drawLogUniform(random, 1_000, 8_000));
     }
 
     /** Under {@code memoryPressure}, uncommitted data alone can fill the budget. */

@@ -1,0 +1,124 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures for how long the replicas in a directory have needed substitutes, and for how long they have been healthy
+ * again. Not in the log: a new active controller starts these timers at zero, which only delays decisions.
+ */
+final class ReplicaOutages {
+    /** A failure within this time after the replicas took their slots back is a relapse. */
+    private static final long RELAPSE_WINDOW_MS = 60_000;
+
+    private static final int MAX_DOUBLINGS = 4;
+
+    /** A new process is unlikely to have its predecessor's fault. */
+    private static final int RESTART_DELAY_DIVISOR = 10;
+
+    private record Location(int brokerId, DirectoryId directoryId) {}
+
+    final class Outage {
+        private ReplicaCondition condition;
+        private long startEpoch;
+        private long currentEpoch;
+        private long durationMs;
+        private long recoveredMs;
+        private long unusedMs;
+        private int relapseCount;
+
+        private Outage(ReplicaCondition condition, long brokerEpoch) {
+            this.condition = condition;
+            this.startEpoch = brokerEpoch;
+            this.currentEpoch = brokerEpoch;
+        }
+
+        /** Also true for replicas that look healthy and do not rejoin, such as those of a directory that did not open. */
+        boolean isPastGracePeriod() {
+            return condition.needsSubstitute()
+                    ? durationMs >= config.gracePeriodMs()
+                    : recoveredMs >= getReturnDelayMs() + config.gracePeriodMs();
+        }
+
+        boolean isReturnDue() {
+            return condition == ReplicaCondition.HEALTHY && recoveredMs >= getReturnDelayMs();
+        }
+
+        private long getReturnDelayMs() {
+            long baseMs = config.returnDelayMs() / (currentEpoch == startEpoch ? 1 : RESTART_DELAY_DIVISOR);
+            return baseMs << Math.min(relapseCount, MAX_DOUBLINGS);
+        }
+
+        private void updateCondition(ReplicaCondition newCondition, long brokerEpoch) {
+            if (newCondition.needsSubstitute() && !condition.needsSubstitute()) {
+                if (recoveredMs >= getReturnDelayMs()) {
+                    durationMs = 0;
+                    startEpoch = currentEpoch;
+                    relapseCount++;
+                }
+                recoveredMs = 0;
+            }
+            condition = newCondition;
+            currentEpoch = brokerEpoch;
+        }
+    }
+
+    private final SubstituteConfig config;
+    private final MetadataState state;
+    private final Map<Location, Outage> outages = new LinkedHashMap<>();
+
+    ReplicaOutages(SubstituteConfig config, MetadataState state) {
+        this.config = config;
+        this.state = state;
+    }
+
+    /** Starts an outage, or records that a replica is still affected by it. */
+    void trackOutage(int brokerId, DirectoryId directoryId) {
+        BrokerInfo broker = state.getBroker(brokerId);
+        Outage outage = outages.computeIfAbsent(
+                new Location(brokerId, directoryId),
+                _ -> new Outage(ReplicaCondition.evaluateCandidate(broker, directoryId), broker.epoch()));
+        outage.unusedMs = 0;
+    }
+
+    @Nullable
+    Outage findOutage(int brokerId, DirectoryId directoryId) {
+        return outages.get(new Location(brokerId, directoryId));
+    }
+
+    /** Counts {@code elapsedMs} under the previous conditions, and then reads the current ones. */
+    void advanceTime(long elapsedMs) {
+        outages.entrySet().removeIf(entry -> {
+            Outage outage = entry.getValue();
+            outage.durationMs += elapsedMs;
+            outage.unusedMs += elapsedMs;
+            outage.recoveredMs += outage.condition.needsSubstitute() ? 0 : elapsedMs;
+            BrokerInfo broker = state.findBroker(entry.getKey().brokerId());
+            if (broker == null || outage.unusedMs > RELAPSE_WINDOW_MS) {
+                return true;
+            }
+            outage.updateCondition(
+                    ReplicaCondition.evaluateCandidate(broker, entry.getKey().directoryId()), broker.epoch());
+            return false;
+        });
+    }
+
+    /** Counts the brokers with an outage within the grace period whose condition is {@code condition} or worse. */
+    long countRecentlyAffectedBrokers(ReplicaCondition condition) {
+        return outages.entrySet().stream()
+                .filter(entry -> {
+                    Outage outage = entry.getValue();
+                    return outage.unusedMs == 0
+                            && outage.condition.needsSubstitute()
+                            && !outage.condition.isBetterThan(condition)
+                            && !outage.isPastGracePeriod();
+                })
+                .map(entry -> entry.getKey().brokerId())
+                .distinct()
+                .count();
+    }
+}

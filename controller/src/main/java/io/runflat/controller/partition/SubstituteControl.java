@@ -1,0 +1,84 @@
+package io.runflat.controller.partition;
+
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/** Applies the {@link SubstitutePolicy} when a broker's condition changes, and periodically while it has work. */
+final class SubstituteControl {
+    private static final long PASS_INTERVAL_MS = 250;
+
+    private final SubstituteConfig config;
+    private final MetadataState state;
+    private final LeadershipPolicy leadership;
+    private final BiConsumer<PartitionId, PartitionChange> changeWriter;
+    private final ReplicaOutages outages;
+    private boolean mayHaveSubstitutes = true;
+    private long passAgeMs;
+
+    SubstituteControl(
+            SubstituteConfig config,
+            MetadataState state,
+            LeadershipPolicy leadership,
+            BiConsumer<PartitionId, PartitionChange> changeWriter) {
+        this.config = config;
+        this.state = state;
+        this.leadership = leadership;
+        this.changeWriter = changeWriter;
+        this.outages = new ReplicaOutages(config, state);
+    }
+
+    void advanceTime(long elapsedMs) {
+        passAgeMs += elapsedMs;
+        if (passAgeMs >= PASS_INTERVAL_MS) {
+            reconcilePartitions();
+        }
+    }
+
+    void reconcilePartitions() {
+        outages.advanceTime(passAgeMs);
+        passAgeMs = 0;
+        Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
+        mayHaveSubstitutes = !partitions.isEmpty();
+        if (mayHaveSubstitutes) {
+            SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, leadership, partitions.values());
+            partitions.forEach((partitionId, partition) -> {
+                PartitionChange change = new PartitionChange(partition);
+                policy.applyPolicy(change);
+                changeWriter.accept(partitionId, change);
+            });
+        }
+    }
+
+    private Map<PartitionId, PartitionInfo> collectAffectedPartitions() {
+        Set<Integer> unhealthyBrokerIds = state.getBrokers().stream()
+                .filter(SubstituteControl::needsSubstitutes)
+                .map(BrokerInfo::id)
+                .collect(Collectors.toSet());
+        Map<PartitionId, PartitionInfo> partitions = new LinkedHashMap<>();
+        if (state.getClusterVersion() >= ClusterVersion.SLOTS
+                && (mayHaveSubstitutes || !unhealthyBrokerIds.isEmpty())) {
+            state.forEachPartition((partitionId, partition) -> {
+                if (!partition.substitutes().isEmpty()
+                        || !Collections.disjoint(unhealthyBrokerIds, partition.replicas())) {
+                    partitions.put(partitionId, partition);
+                }
+            });
+        }
+        return partitions;
+    }
+
+    private static boolean needsSubstitutes(BrokerInfo broker) {
+        return broker.directories().stream()
+                .anyMatch(directory ->
+                        ReplicaCondition.evaluateReplica(broker, directory.id()).needsSubstitute());
+    }
+}

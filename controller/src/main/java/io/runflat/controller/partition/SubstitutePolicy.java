@@ -1,0 +1,226 @@
+package io.runflat.controller.partition;
+
+import static io.runflat.metadata.PartitionInfo.NO_BROKER;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryId;
+import io.runflat.controller.partition.ReplicaOutages.Outage;
+import io.runflat.controller.placement.SubstitutePlacer;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
+import io.runflat.metadata.Substitute.Role;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assigns and retires substitutes during one pass over the partitions.
+ *
+ * <p>A slot's <em>owner</em> is its permanent substitute, or else its assigned replica. A temporary substitute covers the
+ * owner's outage, and a permanent one succeeds an owner that is past the grace period. No decision here affects safety:
+ * only the leader changes the ISR or releases a replica that was ever admitted.
+ */
+final class SubstitutePolicy {
+    private static final Logger LOG = LoggerFactory.getLogger(SubstitutePolicy.class);
+
+    /** Many outages at once suggest overload, which the substitutes' writes would amplify. */
+    private static final int BROKERS_PER_SUBSTITUTION = 20;
+
+    private static final int MIN_SUBSTITUTION_LIMIT = 2;
+
+    private final SubstituteConfig config;
+    private final MetadataState state;
+    private final ReplicaOutages outages;
+    private final LeadershipPolicy leadership;
+    private final SubstitutePlacer placer;
+    private final int brokerLimit;
+    private final Map<ReplicaCondition, Long> affectedBrokerCounts = new EnumMap<>(ReplicaCondition.class);
+
+    /** The owners that have a temporary substitute, and the assigned replicas that have a permanent one. */
+    private final Set<Integer> coveredBrokerIds = new HashSet<>();
+
+    private final Set<Integer> replacedBrokerIds = new HashSet<>();
+
+    /** {@code partitions} includes every partition that has a substitute or may need one. */
+    SubstitutePolicy(
+            SubstituteConfig config,
+            MetadataState state,
+            ReplicaOutages outages,
+            LeadershipPolicy leadership,
+            Collection<PartitionInfo> partitions) {
+        this.config = config;
+        this.state = state;
+        this.outages = outages;
+        this.leadership = leadership;
+        this.placer = new SubstitutePlacer(state, partitions);
+        this.brokerLimit = Math.max(MIN_SUBSTITUTION_LIMIT, state.getBrokers().size() / BROKERS_PER_SUBSTITUTION);
+        for (PartitionInfo partition : partitions) {
+            partition.getAssignedReplicas().forEach(slot -> recordSlot(partition, slot));
+        }
+    }
+
+    private void recordSlot(PartitionInfo partition, int slot) {
+        int ownerId = partition.getSlotOwner(slot);
+        trackOutage(partition, slot);
+        if (ownerId != slot) {
+            trackOutage(partition, ownerId);
+            replacedBrokerIds.add(slot);
+        }
+        if (partition.findSlotSubstitute(slot, Role.TEMPORARY) != null) {
+            coveredBrokerIds.add(ownerId);
+        }
+    }
+
+    private void trackOutage(PartitionInfo partition, int brokerId) {
+        if (isAffected(partition, brokerId)) {
+            outages.trackOutage(brokerId, partition.getDirectoryId(brokerId));
+        }
+    }
+
+    /** Returns whether the replica needs a substitute, or has not taken its slot back from one. */
+    private boolean isAffected(PartitionInfo partition, int brokerId) {
+        return getCondition(partition, brokerId).needsSubstitute()
+                || (!partition.isr().contains(brokerId)
+                        && partition.getSlotMembers(partition.getSlot(brokerId)).size() > 1);
+    }
+
+    void applyPolicy(PartitionChange change) {
+        for (int slot : change.getPrevious().getAssignedReplicas()) {
+            updatePermanentSubstitute(change, slot);
+            updateTemporarySubstitute(change, slot);
+        }
+    }
+
+    private void updatePermanentSubstitute(PartitionChange change, int slot) {
+        PartitionInfo partition = change.getCurrent();
+        Substitute permanent = partition.findSlotSubstitute(slot, Role.PERMANENT);
+        if (permanent != null && shouldAbandonReplacement(partition, permanent)) {
+            retireSubstitute(change, permanent);
+            partition = change.getCurrent();
+        } else if (permanent != null) {
+            return;
+        }
+        if (isPastGracePeriod(partition, slot)
+                && canAddSubstitute(change, slot)
+                && (replacedBrokerIds.contains(slot) || replacedBrokerIds.size() < brokerLimit)
+                && addSubstitute(change, slot, Role.PERMANENT)
+                && replacedBrokerIds.add(slot)) {
+            LOG.warn(
+                    "Replicas of broker {} have been out of service for {} ms; other brokers replace them permanently",
+                    slot,
+                    config.gracePeriodMs());
+        }
+    }
+
+    /** An original that returns empty has no advantage: it would copy to one broker what the substitutes copy to many. */
+    private boolean shouldAbandonReplacement(PartitionInfo partition, Substitute permanent) {
+        int slot = permanent.originalId();
+        ReplicaCondition condition = getCondition(partition, permanent.brokerId());
+        boolean hasOriginalData = partition.isComplete(slot)
+                && ReplicaCondition.hasDirectory(state.getBroker(slot), partition.getDirectoryId(slot));
+        return (hasOriginalData && hasRecovered(partition, slot))
+                || partition.getRemovingReplicas().contains(slot)
+                || isPastGracePeriod(partition, permanent.brokerId())
+                || condition == ReplicaCondition.FULL
+                || (condition.needsSubstitute() && !wasAdmitted(partition, permanent.brokerId()))
+                || state.getBrokerOverrides().isCordoned(permanent.brokerId());
+    }
+
+    private void updateTemporarySubstitute(PartitionChange change, int slot) {
+        PartitionInfo partition = change.getCurrent();
+        int ownerId = partition.getSlotOwner(slot);
+        Substitute temporary = partition.findSlotSubstitute(slot, Role.TEMPORARY);
+        if (temporary != null) {
+            boolean isUsable = getCondition(partition, temporary.brokerId()) == ReplicaCondition.HEALTHY
+                    && !state.getBrokerOverrides().isCordoned(temporary.brokerId());
+            if (isUsable && !isReturnDue(partition, ownerId)) {
+                return;
+            }
+            retireSubstitute(change, temporary);
+        }
+        if (getCondition(partition, ownerId).needsSubstitute()
+                && canAddSubstitute(change, slot)
+                && isWithinLimit(partition, ownerId)
+                && addSubstitute(change, slot, Role.TEMPORARY)
+                && coveredBrokerIds.add(ownerId)) {
+            LOG.info("Assigning substitutes to replicas of broker {}: {}", ownerId, getCondition(partition, ownerId));
+        }
+    }
+
+    /** Outages with a better condition do not count, so that degraded disks cannot leave a crash uncovered. */
+    private boolean isWithinLimit(PartitionInfo partition, int ownerId) {
+        return coveredBrokerIds.contains(ownerId)
+                || affectedBrokerCounts.computeIfAbsent(
+                                getCondition(partition, ownerId), outages::countRecentlyAffectedBrokers)
+                        <= brokerLimit;
+    }
+
+    /** A substitute needs a leader in another slot. A slot that a reassignment drops, or has yet to fill, needs none. */
+    private boolean canAddSubstitute(PartitionChange change, int slot) {
+        PartitionInfo partition = change.getPrevious();
+        return config.enabled()
+                && partition.getAssignedReplicas().size() > 1
+                && leadership.findBestIsrMember(change) != NO_BROKER
+                && wasAdmitted(partition, slot)
+                && !partition.getRemovingReplicas().contains(slot);
+    }
+
+    /** Returns false if no broker qualifies. */
+    private boolean addSubstitute(PartitionChange change, int slot, Role role) {
+        PartitionInfo partition = change.getCurrent();
+        int brokerId = placer.selectBroker(
+                partition, slot, role, id -> getCondition(partition, id) == ReplicaCondition.HEALTHY);
+        if (brokerId != NO_BROKER) {
+            CodeProbes.recordHit(
+                    role == Role.PERMANENT ? "controller.permanent_substitute" : "controller.temporary_substitute");
+            change.putSubstitute(new Substitute(brokerId, slot, role));
+        }
+        return brokerId != NO_BROKER;
+    }
+
+    /** A substitute that was never admitted is no durable copy of any record. */
+    private static void retireSubstitute(PartitionChange change, Substitute substitute) {
+        if (!wasAdmitted(change.getPrevious(), substitute.brokerId())) {
+            change.removeSubstitute(substitute.brokerId());
+        } else {
+            change.putSubstitute(new Substitute(substitute.brokerId(), substitute.originalId(), Role.RETIRING));
+        }
+    }
+
+    private boolean isReturnDue(PartitionInfo partition, int brokerId) {
+        Outage outage = findOutage(partition, brokerId);
+        return getCondition(partition, brokerId) == ReplicaCondition.HEALTHY
+                && (outage == null
+                        || outage.isReturnDue()
+                        || partition.isr().contains(brokerId)
+                        || !wasAdmitted(partition, brokerId));
+    }
+
+    private boolean hasRecovered(PartitionInfo partition, int brokerId) {
+        return isReturnDue(partition, brokerId) && !isPastGracePeriod(partition, brokerId);
+    }
+
+    /** The outage is shared by a directory's replicas, so it may be due to other partitions than this one. */
+    private boolean isPastGracePeriod(PartitionInfo partition, int brokerId) {
+        Outage outage = findOutage(partition, brokerId);
+        return outage != null && outage.isPastGracePeriod() && isAffected(partition, brokerId);
+    }
+
+    private static boolean wasAdmitted(PartitionInfo partition, int brokerId) {
+        return !partition.getDirectoryId(brokerId).equals(DirectoryId.NONE);
+    }
+
+    private @Nullable Outage findOutage(PartitionInfo partition, int brokerId) {
+        return outages.findOutage(brokerId, partition.getDirectoryId(brokerId));
+    }
+
+    private ReplicaCondition getCondition(PartitionInfo partition, int brokerId) {
+        return ReplicaCondition.evaluateCandidate(state.getBroker(brokerId), partition.getDirectoryId(brokerId));
+    }
+}

@@ -1,0 +1,71 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
+import io.runflat.common.codec.MessageCodec;
+import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cluster that the previous release formed, and whose second controller still runs that release. */
+class ClusterVersionTest {
+    private static final Endpoint OLD_CONTROLLER = TestCluster.VOTERS.get(TestCluster.SECOND_CONTROLLER);
+
+    record EntryHeader(int formatVersion) {}
+
+    private final TestCluster cluster =
+            new TestCluster(4, new SubstituteConfig(true, 0, 60_000), _ -> null, created -> {
+                List<MetadataRecord> formation = List.of(new MetadataRecord.Formation(7, TestCluster.CLUSTER_ID));
+                created.log.committed.add(
+                        new TestLog.Entry(0, CommittedMetadata.encodeEntry(ClusterVersion.INITIAL, 0, 1, formation)));
+                created.oldEndpoints.add(OLD_CONTROLLER);
+            });
+
+    @Test
+    void newClusterStartsAtTheLatestVersion() {
+        assertThat(new TestCluster(1).getImage().clusterVersion()).isEqualTo(ClusterVersion.LATEST);
+    }
+
+    @Test
+    void risesOnceEveryControllerAndBrokerIsUpgraded() {
+        assertVersionStays();
+        cluster.oldEndpoints.add(cluster.getBroker(4).endpoint);
+        cluster.oldEndpoints.remove(OLD_CONTROLLER);
+        assertVersionStays();
+
+        cluster.oldEndpoints.clear();
+        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 2_000);
+        cluster.createPartition("topic", 1, 2, 3);
+        assertThat(getFormatVersion(cluster.log.committed.getLast())).isEqualTo(ClusterVersion.LATEST);
+        assertThat(cluster.getBroker(1).lifecycle.getImage().clusterVersion()).isEqualTo(ClusterVersion.LATEST);
+    }
+
+    @Test
+    void stoppedBrokerKeepsTheVersionAndGetsNoSubstitute() {
+        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+        cluster.crashBroker(3);
+        cluster.oldEndpoints.clear();
+        assertVersionStays();
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3);
+
+        cluster.restartBroker(3);
+        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
+        cluster.crashBroker(3);
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3, 4);
+    }
+
+    private void assertVersionStays() {
+        cluster.scheduler.runForMs(15_000);
+        assertThat(cluster.getImage().clusterVersion()).isEqualTo(ClusterVersion.INITIAL);
+        assertThat(cluster.log.committed).allMatch(entry -> getFormatVersion(entry) == ClusterVersion.INITIAL);
+    }
+
+    private static int getFormatVersion(TestLog.Entry entry) {
+        return MessageCodec.create(EntryHeader.class).decode(entry.bytes()).formatVersion();
+    }
+}

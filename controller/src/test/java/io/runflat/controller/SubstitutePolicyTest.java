@@ -1,0 +1,204 @@
+package io.runflat.controller;
+
+import static io.runflat.metadata.Substitute.Role.PERMANENT;
+import static io.runflat.metadata.Substitute.Role.RETIRING;
+import static io.runflat.metadata.Substitute.Role.TEMPORARY;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.metadata.Substitute;
+import io.runflat.metadata.TopicDefaults;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** When and where the controller assigns substitutes, and when it retires them. */
+class SubstitutePolicyTest extends SubstituteFixture {
+    @Test
+    void coversTwoCrashesAndSwapsAtTheMinimumIsrSize() {
+        startCluster(5);
+        cluster.crashBroker(3);
+        cluster.crashBroker(2);
+        assertThat(getPartition().isr()).containsExactly(1, 2);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, TEMPORARY), new Substitute(5, 2, TEMPORARY));
+        changeIsr(List.of(1, 5), List.of(5));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DEGRADED, 1", "FAILED, 1", "FULL, 0"})
+    void coversUnhealthyDirectoriesExceptFullOnes(DirectoryHealth health, int expectedCount) {
+        startCluster(4);
+        cluster.getBroker(3).directory.health = health;
+        runForMs(300);
+        assertThat(getPartition().isr()).containsExactly(1, 2);
+        assertThat(getSubstitutes()).hasSize(expectedCount);
+    }
+
+    @Test
+    void stoppingBrokerStaysInTheIsrUntilItIsSwapped() {
+        startCluster(4);
+        CompletableFuture<Void> shutdown = cluster.getBroker(3).lifecycle.shutDown(10_000);
+        runForMs(2_000);
+        assertThat(getPartition().isr()).containsExactly(1, 2, 3);
+        assertThat(shutdown).isNotDone();
+
+        changeIsr(List.of(1, 2, 4), List.of(4));
+        cluster.waitUntil(shutdown::isDone, 300);
+    }
+
+    @Test
+    void stoppingBrokerWaitsNeitherWithoutASpareNorForAFailedOne() {
+        startCluster(4);
+        CompletableFuture<Void> shutdown = cluster.getBroker(3).lifecycle.shutDown(10_000);
+        runForMs(500);
+        cluster.crashBroker(4);
+        cluster.waitUntil(shutdown::isDone, 300);
+        assertThat(getPartition().isr()).containsExactly(1, 2);
+        assertThat(getSubstitutes()).isEmpty();
+    }
+
+    @Test
+    void returnDelayDoublesOnRelapse() {
+        startCluster(4);
+        for (long delayMs : List.of(RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 4 * RETURN_DELAY_MS)) {
+            cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
+            runForMs(300);
+            changeIsr(List.of(1, 2, 4), List.of(4));
+            cluster.getBroker(3).directory.health = DirectoryHealth.HEALTHY;
+            runForMs(delayMs - 500);
+            assertThat(getPartition().canEnterSlot(3)).isFalse();
+            cluster.waitUntil(() -> getPartition().canEnterSlot(3), 1_500);
+            changeIsr(List.of(1, 2, 3), List.of());
+            assertThat(releaseReplicas()).isEqualTo(ControllerError.NONE);
+        }
+    }
+
+    @Test
+    void wipedBrokerTakesItsSlotBackAfterATenthOfTheDelay() {
+        startCluster(4);
+        substituteThirdBroker();
+        cluster.restartBroker(3, cluster.createDirectory());
+        cluster.waitUntil(() -> getPartition().canEnterSlot(3), RETURN_DELAY_MS / 10 + 500);
+        assertThat(getPartition().shouldBackfill(3)).isTrue();
+        assertThat(getPartition().shouldBackfill(4)).isFalse();
+    }
+
+    @Test
+    void replacesAFailedSubstitute() {
+        startCluster(5);
+        substituteThirdBroker();
+        cluster.crashBroker(4);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, RETIRING), new Substitute(5, 3, TEMPORARY));
+    }
+
+    @Test
+    void retiringLeaderHandsOver() {
+        startCluster(4);
+        cluster.crashBroker(3);
+        changeIsr(List.of(1, 2, 4), List.of(1, 2));
+        cluster.waitUntil(() -> getPartition().leader() == 4, 1_000);
+        changeIsr(List.of(1, 2, 4), List.of());
+        cluster.restartBroker(3);
+        cluster.waitUntil(() -> getPartition().canEnterSlot(3), RETURN_DELAY_MS);
+    }
+
+    @Test
+    void neverPutsTwoSlotsInOneRack() {
+        startCluster(4, brokerId -> "rack-" + brokerId % 3);
+        cluster.crashBroker(3);
+        assertThat(getSubstitutes()).isEmpty();
+        cluster.crashBroker(1);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 1, TEMPORARY));
+    }
+
+    @Test
+    void degradedDisksBeyondTheLimitGetNoneAndLeaveRoomForACrash() {
+        startCluster(8);
+        cluster.createPartition("other", 5, 6, 7);
+        for (int brokerId : List.of(5, 6, 3)) {
+            cluster.getBroker(brokerId).directory.health = DirectoryHealth.DEGRADED;
+            runForMs(300);
+        }
+        assertThat(getSubstitutes()).isEmpty();
+        cluster.crashBroker(2);
+        assertThat(getSubstitutes()).extracting(Substitute::originalId).containsExactly(2);
+    }
+
+    @Test
+    void coversFromFourRackNeighborsAndHealsOverTheWholeRack() {
+        startCluster(30, brokerId -> "rack-" + brokerId % 3);
+        var topic = new CreateTopicsRequest.Topic("wide", 900, 3, List.of(), Map.of());
+        cluster.send(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false));
+        cluster.crashBroker(15);
+        assertThat(countSubstitutes(TEMPORARY))
+                .containsOnlyKeys(9, 12, 18, 21)
+                .allSatisfy((_, count) -> assertThat(count).isBetween(22L, 23L));
+
+        runForMs(GRACE_PERIOD_MS + 500);
+        assertThat(countSubstitutes(TEMPORARY)).isEmpty();
+        assertThat(countSubstitutes(PERMANENT))
+                .containsOnlyKeys(3, 6, 9, 12, 18, 21, 24, 27, 30)
+                .allSatisfy((_, count) -> assertThat(count).isBetween(8L, 12L));
+    }
+
+    @Test
+    void healingEndsIfTheOriginalReturnsWithItsData() {
+        startCluster(4);
+        substituteThirdBroker();
+        runForMs(GRACE_PERIOD_MS + 500);
+        assertThat(getPartition().shouldBackfill(4)).isTrue();
+        cluster.restartBroker(3);
+        runForMs(RETURN_DELAY_MS);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, RETIRING));
+    }
+
+    @Test
+    void healingContinuesIfTheOriginalReturnsEmpty() {
+        startCluster(4);
+        substituteThirdBroker();
+        runForMs(GRACE_PERIOD_MS + 500);
+        cluster.restartBroker(3, cluster.createDirectory());
+        runForMs(2 * GRACE_PERIOD_MS);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, PERMANENT));
+        assertThat(getPartition().shouldBackfill(3)).isFalse();
+    }
+
+    @Test
+    void healsAReplicaThatLooksHealthyAndDoesNotRejoin() {
+        startCluster(4);
+        substituteThirdBroker();
+        cluster.restartBroker(3);
+        runForMs(GRACE_PERIOD_MS + RETURN_DELAY_MS);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, PERMANENT));
+    }
+
+    @Test
+    void permanentSubstituteSurvivesItsRestartAndAControllerFailover() {
+        startCluster(5);
+        substituteThirdBroker();
+        runForMs(GRACE_PERIOD_MS + 500);
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        runForMs(1_000);
+        cluster.crashBroker(4);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, PERMANENT), new Substitute(5, 3, TEMPORARY));
+        changeIsr(List.of(1, 2, 5), List.of(5));
+
+        cluster.restartBroker(4);
+        cluster.waitUntil(() -> getPartition().canEnterSlot(4), RETURN_DELAY_MS);
+    }
+
+    private Map<Integer, Long> countSubstitutes(Substitute.Role role) {
+        return cluster.getImage().topics().values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .flatMap(partition -> partition.substitutes().stream())
+                .filter(substitute -> substitute.role() == role)
+                .collect(groupingBy(Substitute::brokerId, counting()));
+    }
+}
