@@ -27,6 +27,7 @@ public abstract class InMemoryPartition implements Partition {
     public boolean leadershipConfirmed = true;
     public boolean leadershipExpected;
     public boolean lookupsStalled;
+    public final List<Runnable> stalledLookups = new ArrayList<>();
     public boolean closed;
     public long startOffset;
     public int accessCount;
@@ -155,7 +156,9 @@ public abstract class InMemoryPartition implements Partition {
                 .<BatchLookup>map(batch -> new BatchLookup.Found(batch.array()))
                 .findFirst()
                 .orElseGet(BatchLookup.NotFound::new);
-        if (!lookupsStalled) {
+        if (lookupsStalled) {
+            stalledLookups.add(() -> loop.execute(() -> callback.accept(result)));
+        } else {
             loop.execute(() -> callback.accept(result));
         }
     }

@@ -21,10 +21,9 @@ import io.runflat.kafka.fetch.FetchApi;
 import io.runflat.kafka.metadata.ApiVersionsApi;
 import io.runflat.kafka.metadata.MetadataApis;
 import io.runflat.kafka.network.ClientConnection;
+import io.runflat.kafka.network.ClientMemory;
 import io.runflat.kafka.network.ConnectionLimits;
 import io.runflat.kafka.network.ConnectionPacer;
-import io.runflat.kafka.network.MemoryBudget;
-import io.runflat.kafka.network.RequestHeap;
 import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.kafka.network.SaslApis;
 import io.runflat.kafka.offset.ListOffsetsApi;
@@ -32,6 +31,8 @@ import io.runflat.kafka.offset.LogRangeApis;
 import io.runflat.kafka.produce.ProduceApi;
 import io.runflat.kafka.produce.ProducerIdApi;
 import io.runflat.kafka.record.Decompressors;
+import io.runflat.kafka.record.RecordReader;
+import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ByteQuotas;
 import io.runflat.kafka.security.ClientSecurity;
 import io.runflat.kafka.security.ClientSession;
@@ -40,19 +41,14 @@ import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.tls.TlsContext;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves the Kafka protocol on channels that the broker's listeners accept. Thread-safe. */
 public final class KafkaServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
-    private static final int DECODED_REQUEST_HEAP_DIVISOR = 8;
-    private static final int FETCH_SESSION_HEAP_DIVISOR = 8;
-    private static final long THREAD_IDLE_SECONDS = 30;
+    /** Each bulk worker can hold one decompressed Snappy block of the largest size. */
+    private static final long HEAP_BYTES_PER_BULK_WORKER = 8L * RecordReader.MAX_DECOMPRESSED_BYTES;
 
     private final Shards shards;
     private final List<ConnectionPacer> pacers;
@@ -69,51 +65,49 @@ public final class KafkaServer implements AutoCloseable {
             Shards shards,
             ControllerChannel controller,
             List<DataDirectory> directories,
-            List<ApiFamily> additionalApis) {
+            List<ApiFamily> additionalApis,
+            KafkaEnvironment environment) {
         this(
                 config,
                 shards,
                 controller,
                 directories,
                 additionalApis,
-                createExecutor("decompression-", shards.getShards().size()),
-                createExecutor("sasl-", Math.ceilDiv(shards.getShards().size(), 2)),
-                new MemoryBudget(Runtime.getRuntime().maxMemory() / FETCH_SESSION_HEAP_DIVISOR),
-                new RequestHeap(Runtime.getRuntime().maxMemory() / DECODED_REQUEST_HEAP_DIVISOR));
+                environment,
+                new ClientMemory(pool -> ClientMemory.computeLimitBytes(pool, config, environment.heapBytes())));
     }
 
-    /** Starts no thread and reads no limit from the JVM, so that a simulation can run it. */
-    public KafkaServer(
+    KafkaServer(
             KafkaServerConfig config,
             Shards shards,
             ControllerChannel controller,
             List<DataDirectory> directories,
             List<ApiFamily> additionalApis,
-            Executor decompressionExecutor,
-            Executor saslExecutor,
-            MemoryBudget fetchSessionMemory,
-            RequestHeap requestHeap) {
+            KafkaEnvironment environment,
+            ClientMemory memory) {
         Decompressors.loadCodecs();
         this.shards = shards;
         this.pacers = shards.getShards().stream()
                 .map(shard -> new ConnectionPacer(shard.getLoop()))
                 .toList();
-        this.limits = new ConnectionLimits(
-                config.maxRequestBytes(),
-                config.idleTimeoutMs(),
-                new MemoryBudget(config.requestMemoryBytes()),
-                new MemoryBudget(config.responseMemoryBytes()),
-                requestHeap);
-        this.security = new ClientSecurity(config.security(), shards::getImage, saslExecutor, new ByteQuotas());
+        Workers workers = new Workers(
+                shards.getShards().stream().map(Shard::getLoop).toList(),
+                environment.workerLoopFactory(),
+                Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_BULK_WORKER, 1, Integer.MAX_VALUE));
+        this.limits = new ConnectionLimits(config.maxRequestBytes(), config.idleTimeoutMs(), memory, workers);
+        this.security =
+                new ClientSecurity(config.security(), shards::getImage, environment.nonceRandom(), new ByteQuotas());
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         List<ApiFamily> apis = List.of(
                 new ApiVersionsApi(config),
                 new SaslApis(),
-                new MetadataApis(config, shards, controller),
-                new ProduceApi(shards, decompressionExecutor),
+                new MetadataApis(config, shards, controller, memory.getBudget(ClientMemory.Pool.METADATA_CACHE)),
+                new ProduceApi(
+                        shards,
+                        task -> workers.createFlow(Workers.Kind.DECOMPRESSION).execute(task)),
                 producerIds,
-                new FetchApi(shards, fetchSessionMemory, limits.responseMemory()),
-                new ListOffsetsApi(shards, decompressionExecutor),
+                new FetchApi(shards),
+                new ListOffsetsApi(shards, memory.getBudget(ClientMemory.Pool.LOOKUPS)),
                 new LogRangeApis(shards),
                 new TopicApis(config.topicDefaults(), shards, controller),
                 new DescribeConfigsApi(config, shards),
@@ -156,12 +150,8 @@ public final class KafkaServer implements AutoCloseable {
         return channels.size();
     }
 
-    public long getRequestMemoryBytes() {
-        return limits.requestMemory().getUsedBytes();
-    }
-
-    public long getResponseMemoryBytes() {
-        return limits.responseMemory().getUsedBytes();
+    public ClientMemory getMemory() {
+        return limits.memory();
     }
 
     /** Closes all current and future connections, without waiting. */
@@ -169,18 +159,5 @@ public final class KafkaServer implements AutoCloseable {
     public void close() {
         var _ = channels.close();
         producerIds.stopPrefetching();
-    }
-
-    /** The queue holds one task per connection and shard, and one per timestamp lookup. Idle threads terminate. */
-    private static Executor createExecutor(String namePrefix, int threadCount) {
-        ThreadPoolExecutor executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                THREAD_IDLE_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
     }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.runflat.kafka.network.ClientMemory;
 import io.runflat.metadata.TopicInfo;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -191,7 +192,9 @@ class ConnectionTest {
         byte[] firstFrame = client.encodeRequest(createProduce(topic, createBatch(5 << 20)), 13);
         byte[] secondFrame = second.encodeRequest(createProduce(topic, createBatch(5 << 20)), 13);
         client.sendBytes(Arrays.copyOf(firstFrame, 2 << 20));
+        broker.scheduler.runForMs(5);
         second.sendBytes(Arrays.copyOf(secondFrame, 2 << 20));
+        broker.scheduler.runForMs(5);
 
         assertThat(client.channel.config().isAutoRead()).isTrue();
         assertThat(second.channel.config().isAutoRead()).isFalse();
@@ -229,7 +232,7 @@ class ConnectionTest {
         broker.scheduler.runForMs(100);
 
         assertThat(client.channel.config().isAutoRead()).isFalse();
-        assertThat(broker.server.getResponseMemoryBytes()).isBetween(TestBroker.MEMORY_BYTES, 7_000_000L);
+        assertThat(broker.getUsedBytes(ClientMemory.Pool.RESPONSES)).isBetween(TestBroker.MEMORY_BYTES, 7_000_000L);
         FetchResponseData response = broker.connectClient().callApi(fetch, 18, FetchResponseData.class);
         assertThat(TestRequests.listOffsets(
                         TestRequests.listPartitions(response).getFirst()))

@@ -7,6 +7,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -109,6 +110,33 @@ class OffsetQueryTest {
         partition.lookupsStalled = true;
 
         assertThat(listOffset(5, 11).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        partition.stalledLookups.forEach(Runnable::run);
+    }
+
+    @Test
+    void holdsFewBatchesForManyLookupsAndAnswersAll() {
+        partition.addBatch(createBatch("gzip", 10, 10, 50, 20));
+        partition.lookupsStalled = true;
+        var request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(topic.name())
+                        .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(30)))));
+        List<TestClient> clients =
+                Stream.generate(broker::connectClient).limit(100).toList();
+        clients.forEach(other -> other.sendRequest(request, 7));
+        broker.scheduler.runForMs(500);
+
+        assertThat(partition.stalledLookups).hasSizeBetween(1, 4);
+        partition.lookupsStalled = false;
+        partition.stalledLookups.forEach(Runnable::run);
+        assertThat(clients)
+                .map(other -> other.receiveResponse(ListOffsetsResponseData.class)
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()
+                        .offset())
+                .containsOnly(1L);
     }
 
     @Test

@@ -15,8 +15,7 @@ import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.group.GroupApis;
-import io.runflat.kafka.network.MemoryBudget;
-import io.runflat.kafka.network.RequestHeap;
+import io.runflat.kafka.network.ClientMemory;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
@@ -35,6 +34,7 @@ import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,7 +64,6 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
 
     boolean controllerAvailable = true;
 
-    private final MemoryBudget sessionMemory = new MemoryBudget(SESSION_MEMORY_BYTES);
     private final List<FakeShard> shards =
             IntStream.range(0, 3).mapToObj(FakeShard::new).toList();
     private final NavigableMap<Integer, BrokerInfo> brokers = new TreeMap<>();
@@ -105,10 +104,19 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
                 this,
                 List.of(),
                 groupApis,
-                decompressionLoop,
-                process.createLoop("sasl"),
-                sessionMemory,
-                new RequestHeap(requestHeapBytes));
+                new KafkaEnvironment(
+                        1 << 30,
+                        name -> name.contains("decompression") ? decompressionLoop : process.createLoop(name),
+                        scheduler.createRandom()),
+                new ClientMemory(pool -> switch (pool) {
+                    case PRODUCE_HEAP, FETCH_HEAP, OTHER_HEAP -> requestHeapBytes;
+                    case FETCH_SESSIONS -> SESSION_MEMORY_BYTES;
+                    default -> MEMORY_BYTES;
+                }));
+    }
+
+    long getUsedBytes(ClientMemory.Pool pool) {
+        return server.getMemory().getBudget(pool).getUsedBytes();
     }
 
     TestClient connectClient() {
@@ -202,9 +210,9 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         partitions.values().forEach(FakePartition::commitBatches);
         scheduler.runForMs(100);
         assertThat(process.getAllocatedBytes()).as("allocated bytes").isZero();
-        assertThat(server.getRequestMemoryBytes()).as("request memory").isZero();
-        assertThat(server.getResponseMemoryBytes()).as("response memory").isZero();
-        assertThat(sessionMemory.getUsedBytes()).as("session memory").isZero();
+        for (ClientMemory.Pool pool : EnumSet.complementOf(EnumSet.of(ClientMemory.Pool.METADATA_CACHE))) {
+            assertThat(getUsedBytes(pool)).as("memory pool %s", pool).isZero();
+        }
         assertThat(partitions.values()).allMatch(partition -> partition.listeners.isEmpty(), "has no listeners");
     }
 

@@ -8,6 +8,8 @@ public enum GroupError {
     /** After a write, the outcome is unknown. */
     COORDINATOR_NOT_AVAILABLE,
     COORDINATOR_LOAD_IN_PROGRESS,
+    /** Only the protocol front end returns this. */
+    GROUP_AUTHORIZATION_FAILED,
     INVALID_GROUP_ID,
     INVALID_SESSION_TIMEOUT,
     INCONSISTENT_GROUP_PROTOCOL,

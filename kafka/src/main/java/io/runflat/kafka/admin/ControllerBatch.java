@@ -33,7 +33,7 @@ final class ControllerBatch<E, R> {
         resultSinks.add(resultSink);
     }
 
-    /** Passes each result to its sink and then runs {@code onComplete}, all on the connection's loop. */
+    /** Passes each result to its sink and then runs {@code onComplete}, on a request worker unless the batch is empty. */
     <S> void sendRequest(
             Function<List<E>, ControllerRequest<S>> createRequest,
             Function<S, List<R>> getResults,
@@ -42,12 +42,16 @@ final class ControllerBatch<E, R> {
             onComplete.run();
             return;
         }
-        controller.send(createRequest.apply(elements), timeoutMs, context.getLoop(), response -> {
-            List<R> results = getResults.apply(response);
-            for (int i = 0; i < results.size(); i++) {
-                resultSinks.get(i).accept(results.get(i));
-            }
-            onComplete.run();
-        });
+        controller.send(
+                createRequest.apply(elements),
+                timeoutMs,
+                context.getLoop(),
+                response -> context.runOnWorker(() -> {
+                    List<R> results = getResults.apply(response);
+                    for (int i = 0; i < results.size(); i++) {
+                        resultSinks.get(i).accept(results.get(i));
+                    }
+                    onComplete.run();
+                }));
     }
 }

@@ -14,7 +14,10 @@ import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
@@ -59,8 +62,13 @@ public final class DescribeConfigsApi implements ApiFamily {
 
     private void describeConfigs(DescribeConfigsRequestData request, RequestContext context) {
         DescribeConfigsResponseData response = new DescribeConfigsResponseData();
-        for (DescribeConfigsResource resource :
-                request.resources().stream().distinct().toList()) {
+        int entryCount = 0;
+        // A repeated resource is described once, so that a small request cannot multiply a long value.
+        Set<Map.Entry<Byte, String>> described = new HashSet<>();
+        for (DescribeConfigsResource resource : request.resources()) {
+            if (!described.add(Map.entry(resource.resourceType(), resource.resourceName()))) {
+                continue;
+            }
             DescribeConfigsResult result = describeResource(resource, context.getPermissions());
             List<String> keys = resource.configurationKeys();
             if (keys != null && !keys.isEmpty()) {
@@ -69,6 +77,14 @@ public final class DescribeConfigsApi implements ApiFamily {
             for (DescribeConfigsResourceResult entry : result.configs()) {
                 entry.setSynonyms(request.includeSynonyms() ? entry.synonyms() : List.of());
                 entry.setDocumentation(request.includeDocumentation() ? entry.documentation() : null);
+            }
+            entryCount += result.configs().size();
+            if (entryCount > RequestContext.MAX_INLINE_ITEM_COUNT
+                    && !result.configs().isEmpty()
+                    && !context.tryReserveHeap((long) result.configs().size() * RequestContext.ITEM_HEAP_BYTES)) {
+                ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
+                errors.setHeapExhausted();
+                result.setConfigs(List.of());
             }
             response.results().add(result);
         }

@@ -45,7 +45,7 @@ public final class DescribeQuorumApi implements ApiFamily {
                 new DescribeQuorumRequest(),
                 RequestTimeouts.DEFAULT_MS,
                 context.getLoop(),
-                quorum -> context.sendResponse(createResponse(quorum)));
+                quorum -> context.buildResponse(0, () -> createResponse(quorum)));
     }
 
     private static DescribeQuorumResponseData createResponse(DescribeQuorumRequest.Response quorum) {

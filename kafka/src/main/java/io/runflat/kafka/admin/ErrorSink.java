@@ -35,6 +35,12 @@ interface ErrorSink {
         }
     }
 
+    default void setHeapExhausted() {
+        setError(
+                Errors.THROTTLING_QUOTA_EXCEEDED,
+                "The broker's heap for requests is exhausted; retry, or ask for less at once");
+    }
+
     default void setTopicRefusal() {
         setError(Errors.TOPIC_AUTHORIZATION_FAILED, null);
     }

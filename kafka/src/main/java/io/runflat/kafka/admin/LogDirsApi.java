@@ -67,12 +67,21 @@ public final class LogDirsApi implements ApiFamily {
     private void visitShards(
             int shardIndex, List<DirectoryReport> reports, Predicate<TopicPartition> filter, RequestContext context) {
         if (shardIndex == shards.getShards().size()) {
-            context.sendResponse(new DescribeLogDirsResponseData()
-                    .setResults(reports.stream().map(LogDirsApi::createResult).toList()));
+            context.runOnWorker(() -> context.sendResponse(new DescribeLogDirsResponseData()
+                    .setResults(reports.stream().map(LogDirsApi::createResult).toList())));
             return;
         }
         Shard shard = shards.getShards().get(shardIndex);
-        shard.getLoop().execute(() -> {
+        context.runOnShard(shardIndex, () -> {
+            long logCount = directories.stream()
+                    .mapToLong(directory ->
+                            directory.getLogStore(shardIndex).getLogs().size())
+                    .sum();
+            if (logCount > RequestContext.MAX_INLINE_ITEM_COUNT
+                    && !context.tryReserveHeap(logCount * RequestContext.ITEM_HEAP_BYTES)) {
+                context.closeConnection("the heap for requests has no room to describe " + logCount + " logs");
+                return;
+            }
             reports.forEach(report -> addLogs(shard, report, filter));
             visitShards(shardIndex + 1, reports, filter, context);
         });

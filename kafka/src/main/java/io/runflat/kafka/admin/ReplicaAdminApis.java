@@ -79,6 +79,13 @@ public final class ReplicaAdminApis implements ApiFamily {
         }
         ClusterImage image = shards.getImage();
         boolean allPartitions = request.topicPartitions() == null;
+        long partitionCount = image.topics().values().stream()
+                .mapToLong(topic -> topic.partitions().size())
+                .sum();
+        if (allPartitions && !context.tryReserveHeap(partitionCount * RequestContext.ITEM_HEAP_BYTES)) {
+            context.closeConnection("the heap for requests has no room to elect " + partitionCount + " leaders");
+            return;
+        }
         Map<String, List<Integer>> selection = allPartitions ? selectAllPartitions(image) : new LinkedHashMap<>();
         if (!allPartitions) {
             request.topicPartitions().forEach(topic -> selection.put(topic.topic(), topic.partitions()));

@@ -38,6 +38,9 @@ public final class Permissions {
     private static final int CLUSTER_OPERATIONS = AclOperation.encodeSet(
             CREATE, ALTER, DESCRIBE, CLUSTER_ACTION, DESCRIBE_CONFIGS, ALTER_CONFIGS, IDEMPOTENT_WRITE);
 
+    /** Under one version of the ACLs, equal subjects have equal permissions. */
+    public record Subject(String principal, String host) {}
+
     private final @Nullable AclSet acls;
     private final String principal;
     private final String host;
@@ -52,6 +55,10 @@ public final class Permissions {
         this.principal = principal;
         this.host = host;
         this.allowIfNoAcl = allowIfNoAcl;
+    }
+
+    public Subject getSubject() {
+        return new Subject(principal, host);
     }
 
     public boolean isAllowedOnTopic(AclOperation operation, String topicName) {

@@ -2,10 +2,17 @@ package io.runflat.kafka.api;
 
 import io.runflat.common.EventLoop;
 import java.net.SocketAddress;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** One request's header, origin and position in the connection's response order. Thread-safe. */
 public interface RequestContext {
+    /** The most partitions, members or similar items that one step processes on an event loop. */
+    int MAX_INLINE_ITEM_COUNT = 512;
+
+    /** The estimated heap of such an item in a result and its response. */
+    int ITEM_HEAP_BYTES = 256;
+
     short getVersion();
 
     /** Empty if the client sent none. */
@@ -22,12 +29,33 @@ public interface RequestContext {
     /** The connection's event loop, which belongs to one of the shards. */
     EventLoop getLoop();
 
+    /** Runs {@code step} now. An exception closes the connection, so the step must not change a partition or a group. */
+    void runStep(Runnable step);
+
+    /** Like {@link #runStep}, but later and on a request worker, in fair order with other connections. */
+    void runOnWorker(Runnable step);
+
+    /** Like {@link #runStep}, but later and on a shard, within the share of its time that background work has. */
+    void runOnShard(int shardIndex, Runnable step);
+
     /**
-     * Completes the request. Encodes {@code response} in {@link #getVersion} before returning; a non-default value in a
-     * field that this version lacks closes the connection, unless the schema marks the field ignorable. The response
-     * is dropped if the connection has closed.
+     * Charges heap that the request holds until it completes. Call it before keeping a result that is not proportional to
+     * the request. Returns false if the pool is exhausted.
+     */
+    boolean tryReserveHeap(long byteCount);
+
+    /** Sends the result of {@code builder}, which runs as a step: on a worker if the request or {@code itemCount} is large. */
+    void buildResponse(int itemCount, Supplier<ApiMessage> builder);
+
+    /**
+     * Completes the request. The caller must not change {@code response} afterwards. A non-default value in a field that
+     * {@link #getVersion} lacks closes the connection, unless the schema marks the field ignorable. The response is dropped
+     * if the connection has closed.
      */
     void sendResponse(ApiMessage response);
+
+    /** Completes the request with a body that is encoded in {@link #getVersion} and that several requests share. */
+    void sendEncodedResponse(byte[] body);
 
     /** Completes the request by closing the connection, after the responses to earlier requests. */
     void closeConnection(String reason);

@@ -4,8 +4,10 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.network.ClientConnection;
+import io.runflat.kafka.network.ClientMemory;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.network.MemoryBudget;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.replication.Shards;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -42,13 +44,12 @@ final class ConnectionFetcher {
     private @Nullable ScheduledTask timer;
     private long timerDeadlineMs;
 
-    ConnectionFetcher(
-            ClientConnection connection, Shards shards, MemoryBudget sessionMemory, MemoryBudget responseMemory) {
+    ConnectionFetcher(ClientConnection connection, Shards shards) {
         this.connection = connection;
         this.loop = connection.getShard().getLoop();
         this.shards = shards;
-        this.sessionMemory = sessionMemory;
-        this.responseMemory = responseMemory;
+        this.sessionMemory = connection.getMemory().getBudget(ClientMemory.Pool.FETCH_SESSIONS);
+        this.responseMemory = connection.getMemory().getBudget(ClientMemory.Pool.RESPONSES);
     }
 
     void handleRequest(FetchRequestData data, InFlightRequest request) {
@@ -58,11 +59,32 @@ final class ConnectionFetcher {
             request.sendResponse(new FetchResponseData().setErrorCode(error.code()));
             return;
         }
-        FetchSession current = session == null ? new FetchSession(shards, sessionMemory) : session;
+        FetchSession current =
+                session == null ? new FetchSession(shards, connection.getWorkers(), sessionMemory) : session;
         session = current;
-        current.applyRequest(data, incremental, connection.getShard().getImage(), request.getPermissions());
+        ClusterImage image = connection.getShard().getImage();
+        if (current.countAffectedPartitions(data, incremental) <= FetchOperation.MAX_INLINE_PARTITION_COUNT) {
+            current.applyRequest(data, incremental, image, request.getPermissions());
+            startFetch(data, request, current, incremental);
+            return;
+        }
+        CodeProbes.recordHit("kafka.fetch_applied_on_worker");
+        request.runOnWorker(() -> {
+            current.applyRequest(data, incremental, image, request.getPermissions());
+            connection
+                    .getLoopFlow()
+                    .execute(() -> request.runStep(() -> startFetch(data, request, current, incremental)));
+        });
+    }
+
+    private void startFetch(FetchRequestData data, InFlightRequest request, FetchSession current, boolean incremental) {
+        if (session == null) {
+            request.closeConnection("the connection closed while its Fetch request was being applied");
+            return;
+        }
+        boolean grown = current.updateMemoryCharge();
         // A session that keeps or lowers its size stays cached, so that a full cache does not evict its members.
-        boolean cached = !current.hasGrown() || !sessionMemory.isExhausted();
+        boolean cached = !grown || !sessionMemory.isExhausted();
         if (!cached) {
             CodeProbes.recordHit("kafka.fetch_session_cache_full");
             if (incremental) {

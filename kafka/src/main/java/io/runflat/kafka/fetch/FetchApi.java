@@ -7,7 +7,6 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.network.InFlightRequest;
-import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.replication.Shards;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -17,14 +16,9 @@ public final class FetchApi implements ApiFamily {
     private static final AttributeKey<ConnectionFetcher> FETCHER = AttributeKey.valueOf(FetchApi.class, "fetcher");
 
     private final Shards shards;
-    private final MemoryBudget sessionMemory;
-    private final MemoryBudget responseMemory;
 
-    /** {@code sessionMemory} limits the heap that the sessions of all connections keep between requests. */
-    public FetchApi(Shards shards, MemoryBudget sessionMemory, MemoryBudget responseMemory) {
+    public FetchApi(Shards shards) {
         this.shards = shards;
-        this.sessionMemory = sessionMemory;
-        this.responseMemory = responseMemory;
     }
 
     @Override
@@ -37,8 +31,7 @@ public final class FetchApi implements ApiFamily {
         InFlightRequest inFlight = (InFlightRequest) context;
         Channel channel = inFlight.getConnection().getChannel();
         if (!channel.hasAttr(FETCHER)) {
-            ConnectionFetcher fetcher =
-                    new ConnectionFetcher(inFlight.getConnection(), shards, sessionMemory, responseMemory);
+            ConnectionFetcher fetcher = new ConnectionFetcher(inFlight.getConnection(), shards);
             channel.attr(FETCHER).set(fetcher);
             channel.closeFuture().addListener(_ -> context.getLoop().execute(fetcher::closeSession));
         }

@@ -20,6 +20,9 @@ final class FetchOperation {
     /** The limit while response memory is exhausted, which keeps tail consumers moving. */
     static final int LOW_MEMORY_RESPONSE_BYTES = 64 * 1024;
 
+    /** A worker applies a request, and builds a response, with more partitions than this. */
+    static final int MAX_INLINE_PARTITION_COUNT = 2048;
+
     enum Timeout {
         NONE,
         /** Only a disk read can still delay the response. */
@@ -96,7 +99,8 @@ final class FetchOperation {
     /** Returns false if the partition has data but the byte limits admitted none of it. */
     boolean readPartition(SessionPartition partition, @Nullable Partition replica) {
         partition.openResult(session.getVisitedPartitions());
-        PartitionReader.Result result = partitionReader.readPartition(partition, replica, maxBytes);
+        PartitionReader.Result result =
+                partitionReader.readPartition(partition, replica, maxBytes, allowsOversizedBatch());
         failed |= result == PartitionReader.Result.FAILED;
         limited |= result == PartitionReader.Result.LIMITED;
         diskReadPending |= result == PartitionReader.Result.PENDING;
@@ -111,12 +115,11 @@ final class FetchOperation {
             if (!reader.hasWork()) {
                 continue;
             }
-            if (shardIndex != currentIndex) {
+            if (shardIndex != currentIndex || !reader.readPartitions(this)) {
                 int count = remainingCount - i;
-                reader.getShard().getLoop().execute(() -> continuePass(shardIndex, shardIndex, count));
+                reader.getFlow().execute(() -> continuePass(shardIndex, shardIndex, count));
                 return;
             }
-            reader.readPartitions(this);
         }
         finishPass(currentIndex);
     }
@@ -127,16 +130,20 @@ final class FetchOperation {
             if (limited) {
                 session.rotateShards();
             }
-            response.sendResponse(session);
-            buffer.releaseBuffers();
+            response.sendResponse(session, buffer);
             return;
         }
         // Once parked, another thread may own the operation, so only volatile and final fields are read.
         session.getParkedOperation().set(this);
         if ((timeout != observed || isAnyShardReady())
                 && session.getParkedOperation().compareAndSet(this, null)) {
-            readers.get(currentIndex).getShard().getLoop().execute(() -> resumeOnShard(currentIndex));
+            readers.get(currentIndex).getFlow().execute(() -> resumeOnShard(currentIndex));
         }
+    }
+
+    /** Each connection could otherwise exceed the exhausted pool by one batch of any size. */
+    private boolean allowsOversizedBatch() {
+        return memory.getUsedBytes() < 2 * memory.getLimitBytes();
     }
 
     private boolean isComplete(Timeout reached) {

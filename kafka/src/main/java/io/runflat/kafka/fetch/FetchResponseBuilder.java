@@ -8,6 +8,7 @@ import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -35,12 +36,29 @@ final class FetchResponseBuilder {
     }
 
     /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
-    void sendResponse(FetchSession session) {
+    void sendResponse(FetchSession session, RecordBuffer buffer) {
+        Collection<SessionPartition> partitions =
+                incremental ? session.getVisitedPartitions() : session.getPartitions();
+        Runnable step = () -> {
+            try {
+                encodeResponse(partitions, session.getPermissions());
+            } finally {
+                buffer.releaseBuffers();
+            }
+        };
+        if (partitions.size() > FetchOperation.MAX_INLINE_PARTITION_COUNT) {
+            context.runOnWorker(step);
+        } else {
+            context.runStep(step);
+        }
+    }
+
+    private void encodeResponse(Collection<SessionPartition> partitions, Permissions checkedPermissions) {
         Permissions permissions = context.getPermissions();
-        boolean permissionsChanged = !permissions.equals(session.getPermissions());
+        boolean permissionsChanged = !permissions.equals(checkedPermissions);
         int recordBytes = 0;
         int smallRangeBytes = 0;
-        for (SessionPartition partition : incremental ? session.getVisitedPartitions() : session.getPartitions()) {
+        for (SessionPartition partition : partitions) {
             PartitionData data = partition.takeResult(!incremental);
             if (data != null) {
                 if (permissionsChanged && !isReadable(partition.getTopic(), permissions)) {

@@ -5,6 +5,7 @@ import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.kafka.schedule.Workers;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The partitions that one connection fetches.
  *
- * <p>The connection's loop owns the session between requests. During a request, the thread that runs the {@link
+ * <p>The connection's loop owns the session between requests. During a request, a worker that applies it or the thread that runs the {@link
  * FetchOperation} owns it. A waiting operation is parked here, and whichever thread takes it becomes the owner.
  */
 final class FetchSession {
@@ -49,13 +50,13 @@ final class FetchSession {
     private long requestNumber;
     private long heapBytes;
     private long chargedBytes;
-    private boolean grown;
+
     private int firstShardIndex;
 
-    FetchSession(Shards shards, MemoryBudget memory) {
+    FetchSession(Shards shards, Workers workers, MemoryBudget memory) {
         this.memory = memory;
         this.readers = shards.getShards().stream()
-                .map(shard -> new ShardReader(shard, parkedOperation))
+                .map(shard -> new ShardReader(shard, workers.createShardFlow(shard.getIndex()), parkedOperation))
                 .toList();
     }
 
@@ -75,9 +76,16 @@ final class FetchSession {
         return parkedOperation;
     }
 
-    /** Returns whether the last request added more than it removed. */
-    boolean hasGrown() {
-        return grown;
+    /** Returns how many partitions {@link #applyRequest} would visit, unless the permissions have changed. */
+    int countAffectedPartitions(FetchRequestData data, boolean incremental) {
+        int requestedCount = 0;
+        for (FetchTopic topic : data.topics()) {
+            requestedCount += 1 + topic.partitions().size();
+        }
+        for (ForgottenTopic topic : data.forgottenTopicsData()) {
+            requestedCount += 1 + topic.partitions().size();
+        }
+        return Math.max(requestedCount, incremental ? visitedPartitions.size() : partitions.size());
     }
 
     Permissions getPermissions() {
@@ -123,15 +131,20 @@ final class FetchSession {
                     .toList();
             omitted.forEach(partition -> removePartition(createKey(partition)));
         }
-        grown = heapBytes > chargedBytes;
+    }
+
+    /** Runs on the connection's loop after {@link #applyRequest}. Returns whether that added more than it removed. */
+    boolean updateMemoryCharge() {
+        boolean grown = heapBytes > chargedBytes;
         memory.addBytes(heapBytes - chargedBytes);
         chargedBytes = heapBytes;
+        return grown;
     }
 
     /** Runs on the connection's loop, also while another thread owns the session. */
     void close() {
         memory.releaseBytes(chargedBytes);
-        readers.forEach(reader -> reader.getShard().getLoop().execute(reader::close));
+        readers.forEach(reader -> reader.getFlow().execute(reader::close));
     }
 
     private void removeForgottenPartitions(FetchRequestData data) {

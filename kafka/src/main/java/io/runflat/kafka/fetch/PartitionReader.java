@@ -33,8 +33,9 @@ final class PartitionReader implements BatchSink {
         this.buffer = buffer;
     }
 
-    /** Reads until the response has {@code responseLimitBytes}. The response's first batch may exceed all limits. */
-    Result readPartition(SessionPartition partition, @Nullable Partition replica, int responseLimitBytes) {
+    /** Reads until the response has {@code responseLimitBytes}. With {@code allowsOversize}, its first batch may exceed all limits. */
+    Result readPartition(
+            SessionPartition partition, @Nullable Partition replica, int responseLimitBytes, boolean allowsOversize) {
         if (partition.hasFailed()) {
             return Result.FAILED;
         }
@@ -70,7 +71,7 @@ final class PartitionReader implements BatchSink {
         if (markerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
             return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
         }
-        return readBatches(partition, replica, responseLimitBytes);
+        return readBatches(partition, replica, responseLimitBytes, allowsOversize);
     }
 
     @Override
@@ -78,7 +79,8 @@ final class PartitionReader implements BatchSink {
         buffer.addBatches(source, index, length, Objects.requireNonNull(target).extendRecords(endOffset));
     }
 
-    private Result readBatches(SessionPartition partition, Partition replica, int responseLimitBytes) {
+    private Result readBatches(
+            SessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
         target = partition;
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
         while (partition.getReadOffset() < replica.getHighWatermark()) {
@@ -88,8 +90,8 @@ final class PartitionReader implements BatchSink {
             if (maxBytes < RecordBatches.HEADER_SIZE && responseBytes > 0) {
                 return Result.LIMITED;
             }
-            ReadStatus status =
-                    replica.read(partition.getReadOffset(), Math.max(maxBytes, 0), responseBytes == 0, this);
+            ReadStatus status = replica.read(
+                    partition.getReadOffset(), Math.max(maxBytes, 0), allowsOversize && responseBytes == 0, this);
             if (status == ReadStatus.PENDING) {
                 return Result.PENDING;
             }

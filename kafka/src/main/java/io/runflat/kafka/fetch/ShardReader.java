@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * no queue and cost nothing. Owned by the shard's event loop, except where a member says otherwise.
  */
 final class ShardReader {
+    /** The most partitions that one task subscribes to, reads or releases. */
+    private static final int SLICE_PARTITION_COUNT = 512;
+
     private final Shard shard;
+    private final Executor flow;
     private final AtomicReference<@Nullable FetchOperation> parkedOperation;
     private final Set<Subscription> attachedSubscriptions = new LinkedHashSet<>();
     private final ArrayDeque<Subscription> readyQueue = new ArrayDeque<>();
@@ -29,15 +34,23 @@ final class ShardReader {
     /** Whether {@code readyQueue} has elements, for other threads. */
     private volatile boolean ready;
 
+    // The progress of a pass between its slices, owned like the session. It covers only the partitions that were ready
+    // when reading began.
+    private int appliedCount;
+    private int unreadCount;
+    private final List<Subscription> skipped = new ArrayList<>();
+
     private boolean closed;
 
-    ShardReader(Shard shard, AtomicReference<@Nullable FetchOperation> parkedOperation) {
+    ShardReader(Shard shard, Executor flow, AtomicReference<@Nullable FetchOperation> parkedOperation) {
         this.shard = shard;
+        this.flow = flow;
         this.parkedOperation = parkedOperation;
     }
 
-    Shard getShard() {
-        return shard;
+    /** Runs the session's tasks on the shard, in fair order with other connections. Thread-safe. */
+    Executor getFlow() {
+        return flow;
     }
 
     /** Called by the session's owner. */
@@ -47,7 +60,7 @@ final class ShardReader {
 
     /** Called by the session's owner. */
     boolean hasWork() {
-        return ready || !submittedPartitions.isEmpty();
+        return ready || !submittedPartitions.isEmpty() || unreadCount > 0;
     }
 
     /** Thread-safe. */
@@ -55,14 +68,27 @@ final class ShardReader {
         return ready;
     }
 
-    /** Partitions that get no bytes because of a limit keep their position in the queue, ahead of those that do. */
-    void readPartitions(FetchOperation operation) {
-        if (!closed) {
-            submittedPartitions.forEach(this::applySubmission);
+    /**
+     * Reads one slice, and returns false if the pass needs another. Partitions that get no bytes because of a limit keep
+     * their position in the queue, ahead of those that do.
+     */
+    boolean readPartitions(FetchOperation operation) {
+        int endIndex = Math.min(submittedPartitions.size(), appliedCount + SLICE_PARTITION_COUNT);
+        for (; appliedCount < endIndex && !closed; appliedCount++) {
+            applySubmission(submittedPartitions.get(appliedCount));
+        }
+        if (appliedCount < submittedPartitions.size() && !closed) {
+            return false;
         }
         submittedPartitions.clear();
-        List<Subscription> skipped = new ArrayList<>();
-        while (!readyQueue.isEmpty() && operation.hasCapacity()) {
+        appliedCount = 0;
+        if (unreadCount == 0) {
+            unreadCount = readyQueue.size();
+        }
+        for (int count = 0; unreadCount > 0 && !closed && operation.hasCapacity(); count++, unreadCount--) {
+            if (count == SLICE_PARTITION_COUNT) {
+                return false;
+            }
             Subscription subscription = readyQueue.remove();
             if (subscription.partition.isRemoved()
                     || operation.readPartition(subscription.partition, subscription.attachReplica())) {
@@ -71,15 +97,23 @@ final class ShardReader {
                 skipped.add(subscription);
             }
         }
-        skipped.reversed().forEach(readyQueue::addFirst);
+        if (!closed) {
+            skipped.reversed().forEach(readyQueue::addFirst);
+        }
+        skipped.clear();
+        unreadCount = 0;
         ready = !readyQueue.isEmpty();
+        return true;
     }
 
     void close() {
         closed = true;
-        List.copyOf(attachedSubscriptions).forEach(Subscription::detachReplica);
         readyQueue.clear();
         ready = false;
+        attachedSubscriptions.stream().limit(SLICE_PARTITION_COUNT).toList().forEach(Subscription::detachReplica);
+        if (!attachedSubscriptions.isEmpty()) {
+            flow.execute(this::close);
+        }
     }
 
     private void applySubmission(SessionPartition partition) {
@@ -119,11 +153,14 @@ final class ShardReader {
          */
         @Override
         public void run() {
+            if (closed) {
+                return;
+            }
             addToQueue();
             if (!ready) {
                 ready = true;
                 if (parkedOperation.get() != null) {
-                    shard.getLoop().execute(resumeTask);
+                    flow.execute(resumeTask);
                 }
             }
         }

@@ -47,18 +47,18 @@ final class FindCoordinatorApi implements ApiFamily {
         List<String> keys =
                 context.getVersion() < FIRST_BATCHED_VERSION ? List.of(request.key()) : request.coordinatorKeys();
         if (request.keyType() != GROUP_KEY_TYPE) {
-            sendResponse(
+            context.sendResponse(createResponse(
                     keys.stream()
                             .map(key -> refuseKeyType(request.keyType()).setKey(key))
                             .toList(),
-                    context);
+                    context));
             return;
         }
         Permissions permissions = context.getPermissions();
         List<String> allowedKeys = keys.stream()
                 .filter(key -> permissions.isAllowedOnGroup(AclOperation.DESCRIBE, key))
                 .toList();
-        Consumer<List<CoordinatorLookup>> respond = lookups -> {
+        Consumer<List<CoordinatorLookup>> respond = lookups -> context.buildResponse(keys.size(), () -> {
             Iterator<CoordinatorLookup> remainingLookups = lookups.iterator();
             List<Coordinator> results = new ArrayList<>();
             for (String key : keys) {
@@ -67,8 +67,8 @@ final class FindCoordinatorApi implements ApiFamily {
                         : createFailure(Errors.GROUP_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED.message());
                 results.add(result.setKey(key));
             }
-            sendResponse(results, context);
-        };
+            return createResponse(results, context);
+        });
         // A lookup can create the offsets topic, which an unauthorized client must not cause.
         if (allowedKeys.isEmpty()) {
             respond.accept(List.of());
@@ -116,7 +116,7 @@ final class FindCoordinatorApi implements ApiFamily {
                 .setPort(-1);
     }
 
-    private static void sendResponse(List<Coordinator> results, RequestContext context) {
+    private static FindCoordinatorResponseData createResponse(List<Coordinator> results, RequestContext context) {
         FindCoordinatorResponseData response = new FindCoordinatorResponseData();
         if (context.getVersion() < FIRST_BATCHED_VERSION) {
             Coordinator result = results.getFirst();
@@ -128,6 +128,6 @@ final class FindCoordinatorApi implements ApiFamily {
         } else {
             response.setCoordinators(results);
         }
-        context.sendResponse(response);
+        return response;
     }
 }

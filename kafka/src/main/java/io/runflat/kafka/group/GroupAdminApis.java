@@ -5,19 +5,22 @@ import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.ProtocolStrings;
 import io.runflat.metadata.security.AclOperation;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
-import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
@@ -33,10 +36,14 @@ final class GroupAdminApis implements ApiFamily {
     private static final int FIRST_DESCRIBE_VERSION_WITH_NOT_FOUND = 6;
     private static final String GROUP_TYPE = "classic";
 
+    private static final int LISTING_ENTRY_BYTES = 32;
+
     private final GroupCoordinators coordinators;
+    private final SharedQuery<GroupListing> listings;
 
     GroupAdminApis(GroupCoordinators coordinators) {
         this.coordinators = coordinators;
+        this.listings = new SharedQuery<>(callback -> coordinators.listGroups(callback));
     }
 
     @Override
@@ -60,27 +67,33 @@ final class GroupAdminApis implements ApiFamily {
     }
 
     private void describeGroups(DescribeGroupsRequestData request, RequestContext context) {
-        MultiGroupRequests.serveGroups(
+        MultiGroupRequest.serveGroups(
                 context,
                 request.groups(),
-                AclOperation.DESCRIBE,
-                groupId ->
-                        new DescribedGroup().setGroupId(groupId).setErrorCode(Errors.GROUP_AUTHORIZATION_FAILED.code()),
-                (String groupId, Consumer<DescribedGroup> callback) -> coordinators.describeGroup(
-                        groupId, group -> callback.accept(convertDescription(groupId, group, context.getVersion()))),
-                groups -> {
-                    if (request.includeAuthorizedOperations()) {
-                        groups.forEach(group -> group.setAuthorizedOperations(
-                                context.getPermissions().getGroupOperations(group.groupId())));
-                    }
-                    return new DescribeGroupsResponseData().setGroups(groups);
+                new MultiGroupRequest.Call<GroupDescription>(
+                        AclOperation.DESCRIBE,
+                        (groupId, callback) -> coordinators.describeGroup(groupId, callback),
+                        group -> group.members().size(),
+                        GroupDescription::createFailure),
+                results -> {
+                    DescribeGroupsResponseData response = new DescribeGroupsResponseData();
+                    results.forEach((groupId, group) -> {
+                        DescribedGroup described = convertDescription(groupId, group, context.getVersion());
+                        if (request.includeAuthorizedOperations()) {
+                            described.setAuthorizedOperations(
+                                    context.getPermissions().getGroupOperations(groupId));
+                        }
+                        response.groups().add(described);
+                    });
+                    return response;
                 });
     }
 
     private static DescribedGroup convertDescription(String groupId, GroupDescription group, short version) {
         DescribedGroup described = new DescribedGroup()
                 .setGroupId(groupId)
-                .setGroupState(getStateName(group.state()))
+                .setGroupState(
+                        group.error() == GroupError.GROUP_AUTHORIZATION_FAILED ? "" : getStateName(group.state()))
                 .setProtocolType(group.protocolType())
                 .setProtocolData(group.protocolName())
                 .setMembers(group.members().stream()
@@ -100,36 +113,56 @@ final class GroupAdminApis implements ApiFamily {
     }
 
     private void listGroups(ListGroupsRequestData request, RequestContext context) {
-        Permissions permissions = context.getPermissions();
+        listings.requestResult(listing -> {
+            int groupCount = listing.groups().size();
+            if (groupCount <= RequestContext.MAX_INLINE_ITEM_COUNT
+                    || context.tryReserveHeap((long) groupCount * LISTING_ENTRY_BYTES)) {
+                context.buildResponse(groupCount, () -> createListResponse(request, context.getPermissions(), listing));
+            } else {
+                context.sendResponse(
+                        new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+            }
+        });
+    }
+
+    /** Omits a group whose names cannot be encoded, which earlier releases accepted, so that the others stay visible. */
+    private static ListGroupsResponseData createListResponse(
+            ListGroupsRequestData request, Permissions permissions, GroupListing listing) {
         boolean listsAll = permissions.isAllowedOnCluster(AclOperation.DESCRIBE);
-        coordinators.listGroups(listing -> context.sendResponse(new ListGroupsResponseData()
+        Set<GroupState> states = Arrays.stream(GroupState.values())
+                .filter(state -> matchesFilter(request.statesFilter(), getStateName(state))
+                        && matchesFilter(request.typesFilter(), GROUP_TYPE))
+                .collect(Collectors.toSet());
+        return new ListGroupsResponseData()
                 .setErrorCode(toErrorCode(listing.error()))
                 .setGroups(listing.groups().stream()
-                        .filter(group ->
-                                listsAll || permissions.isAllowedOnGroup(AclOperation.DESCRIBE, group.groupId()))
+                        .filter(group -> states.contains(group.state())
+                                && ProtocolStrings.isEncodable(group.groupId())
+                                && ProtocolStrings.isEncodable(group.protocolType())
+                                && (listsAll || permissions.isAllowedOnGroup(AclOperation.DESCRIBE, group.groupId())))
                         .map(group -> new ListedGroup()
                                 .setGroupId(group.groupId())
                                 .setProtocolType(group.protocolType())
                                 .setGroupState(getStateName(group.state()))
                                 .setGroupType(GROUP_TYPE))
-                        .filter(group -> matchesFilter(request.statesFilter(), group.groupState())
-                                && matchesFilter(request.typesFilter(), group.groupType()))
-                        .toList())));
+                        .toList());
     }
 
     private void deleteGroups(DeleteGroupsRequestData request, RequestContext context) {
-        MultiGroupRequests.serveGroups(
+        MultiGroupRequest.serveGroups(
                 context,
                 request.groupsNames(),
-                AclOperation.DELETE,
-                groupId -> new DeletableGroupResult()
-                        .setGroupId(groupId)
-                        .setErrorCode(Errors.GROUP_AUTHORIZATION_FAILED.code()),
-                (String groupId, Consumer<DeletableGroupResult> callback) -> coordinators.deleteGroup(
-                        groupId,
-                        error -> callback.accept(
-                                new DeletableGroupResult().setGroupId(groupId).setErrorCode(toErrorCode(error)))),
-                results -> new DeleteGroupsResponseData().setResults(new DeletableGroupResultCollection(results)));
+                new MultiGroupRequest.Call<GroupError>(
+                        AclOperation.DELETE,
+                        (groupId, callback) -> coordinators.deleteGroup(groupId, callback),
+                        _ -> 0,
+                        error -> error),
+                results -> {
+                    DeleteGroupsResponseData response = new DeleteGroupsResponseData();
+                    results.forEach((groupId, error) -> response.results()
+                            .add(new DeletableGroupResult().setGroupId(groupId).setErrorCode(toErrorCode(error))));
+                    return response;
+                });
     }
 
     private static boolean matchesFilter(List<String> filter, String value) {

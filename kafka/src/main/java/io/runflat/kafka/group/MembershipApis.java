@@ -97,7 +97,9 @@ final class MembershipApis implements ApiFamily {
                 profile,
                 version >= FIRST_JOIN_VERSION_WITH_REQUIRED_ID,
                 version >= FIRST_JOIN_VERSION_WITH_SKIP_ASSIGNMENT);
-        coordinators.joinGroup(join, result -> context.sendResponse(createJoinResponse(result, version)));
+        coordinators.joinGroup(
+                join,
+                result -> context.buildResponse(result.members().size(), () -> createJoinResponse(result, version)));
     }
 
     private static JoinGroupResponseData createJoinResponse(JoinResult result, short version) {
@@ -160,8 +162,9 @@ final class MembershipApis implements ApiFamily {
         coordinators.leaveGroup(
                 request.groupId(),
                 members,
-                errors -> context.sendResponse(
-                        batched
+                errors -> context.buildResponse(
+                        members.size(),
+                        () -> batched
                                 ? createBatchedLeaveResponse(members, errors)
                                 : new LeaveGroupResponseData()
                                         .setErrorCode(toErrorCode(errors.getError(members.getFirst())))));

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -68,24 +67,25 @@ final class OffsetFetchApi implements ApiFamily {
         } else {
             groups.put(request.groupId(), convertToGroup(request));
         }
-        MultiGroupRequests.serveGroups(
+        MultiGroupRequest.serveGroups(
                 context,
                 groups.keySet(),
-                AclOperation.DESCRIBE,
-                groupId -> createGroupResponse(
-                        Objects.requireNonNull(groups.get(groupId)),
-                        context,
-                        Errors.GROUP_AUTHORIZATION_FAILED.code(),
-                        Map.of()),
-                (String groupId, Consumer<OffsetFetchResponseGroup> callback) -> {
-                    OffsetFetchRequestGroup group = Objects.requireNonNull(groups.get(groupId));
-                    coordinators.fetchOffsets(
-                            groupId,
-                            result -> callback.accept(
-                                    createGroupResponse(group, context, getErrorCode(result), result.offsets())));
-                },
-                results ->
-                        new OffsetFetchResponse.Builder(results).build(version).data());
+                new MultiGroupRequest.Call<GroupOffsets>(
+                        AclOperation.DESCRIBE,
+                        (groupId, callback) -> coordinators.fetchOffsets(groupId, callback),
+                        result -> result.offsets().size(),
+                        GroupOffsets::createFailure),
+                results -> {
+                    List<OffsetFetchResponseGroup> responses = new ArrayList<>();
+                    results.forEach((groupId, result) -> responses.add(createGroupResponse(
+                            Objects.requireNonNull(groups.get(groupId)),
+                            context,
+                            getErrorCode(result),
+                            result.offsets())));
+                    return new OffsetFetchResponse.Builder(responses)
+                            .build(version)
+                            .data();
+                });
     }
 
     private static OffsetFetchRequestGroup convertToGroup(OffsetFetchRequestData request) {

@@ -87,7 +87,9 @@ final class OffsetWriteApis implements ApiFamily {
                 request.retentionTimeMs(),
                 offsets);
         coordinators.commitOffsets(
-                commit, errors -> context.sendResponse(createCommitResponse(request, image, permissions, errors)));
+                commit,
+                errors -> context.buildResponse(
+                        offsets.size(), () -> createCommitResponse(request, image, permissions, errors)));
     }
 
     private static OffsetCommitResponseData createCommitResponse(
@@ -129,7 +131,8 @@ final class OffsetWriteApis implements ApiFamily {
         coordinators.deleteOffsets(
                 request.groupId(),
                 partitionIds,
-                errors -> context.sendResponse(createDeleteResponse(request, image, permissions, errors)));
+                errors -> context.buildResponse(
+                        partitionIds.size(), () -> createDeleteResponse(request, image, permissions, errors)));
     }
 
     private static OffsetDeleteResponseData createDeleteResponse(

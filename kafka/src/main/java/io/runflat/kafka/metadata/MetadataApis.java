@@ -7,6 +7,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.BrokerInfo;
@@ -15,10 +16,11 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicNames;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -27,6 +29,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Metadata and DescribeCluster, answered from the broker's latest image. */
 public final class MetadataApis implements ApiFamily {
@@ -36,9 +40,11 @@ public final class MetadataApis implements ApiFamily {
     private final KafkaServerConfig config;
     private final Shards shards;
     private final TopicAutoCreator autoCreator;
-    private final Map<String, TopicDescriber> describersByListener = new ConcurrentHashMap<>();
+    private final MetadataCache cache;
 
-    public MetadataApis(KafkaServerConfig config, Shards shards, ControllerChannel controller) {
+    public MetadataApis(
+            KafkaServerConfig config, Shards shards, ControllerChannel controller, MemoryBudget cacheMemory) {
+        this.cache = new MetadataCache(cacheMemory);
         this.config = config;
         this.shards = shards;
         this.autoCreator = new TopicAutoCreator(config.topicDefaults(), controller);
@@ -59,23 +65,82 @@ public final class MetadataApis implements ApiFamily {
 
     private void handleMetadata(MetadataRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
-        List<String> missingNames = request.topics() == null
-                ? List.of()
-                : listTopics(request).stream()
-                        .filter(topic -> topic.findTopic(image) == null
-                                && isAutoCreatable(request, topic)
-                                && isCreationAllowed(topic, context.getPermissions()))
-                        .map(TopicReference::name)
-                        .toList();
-        autoCreator.createTopics(
-                missingNames,
-                context.getLoop(),
-                refusals -> context.sendResponse(createResponse(request, context, refusals)));
+        List<TopicReference> topics = listTopics(request);
+        List<String> missingNames = topics.stream()
+                .filter(topic -> topic.findTopic(image) == null
+                        && isAutoCreatable(request, topic)
+                        && isCreationAllowed(topic, context.getPermissions()))
+                .map(TopicReference::name)
+                .toList();
+        boolean allTopics = selectsAllTopics(request, context);
+        int itemCount = countItems(image, allTopics ? null : topics);
+        if (!missingNames.isEmpty()) {
+            autoCreator.createTopics(
+                    missingNames,
+                    context.getLoop(),
+                    // A new topic can have any number of partitions.
+                    refusals -> context.buildResponse(
+                            countItems(shards.getImage(), topics),
+                            () -> createResponse(shards.getImage(), request, context, refusals)));
+            return;
+        }
+        MetadataCache.Key key = new MetadataCache.Key(
+                context.getListenerName(),
+                context.getVersion(),
+                topics,
+                new MetadataCache.Options(
+                        allTopics,
+                        request.allowAutoTopicCreation(),
+                        request.includeTopicAuthorizedOperations(),
+                        request.includeClusterAuthorizedOperations()),
+                context.getPermissions().getSubject());
+        byte[] body = cache.findBody(image, key);
+        if (body != null) {
+            context.sendEncodedResponse(body);
+        } else if (itemCount <= RequestContext.MAX_INLINE_ITEM_COUNT) {
+            sendSharedResponse(image, key, request, context);
+        } else {
+            context.runOnWorker(() -> sendSharedResponse(shards.getImage(), key, request, context));
+        }
+    }
+
+    private void sendSharedResponse(
+            ClusterImage image, MetadataCache.Key key, MetadataRequestData request, RequestContext context) {
+        byte[] body = cache.findBody(image, key);
+        if (body == null) {
+            MetadataResponseData response = createResponse(image, request, context, Map.of());
+            body = MessageUtil.toByteBufferAccessor(response, context.getVersion())
+                    .buffer()
+                    .array();
+            cache.addBody(image, key, body);
+        }
+        context.sendEncodedResponse(body);
+    }
+
+    /** Counts topics and partitions, of all topics if {@code topics} is null, but stops above the inline limit. */
+    private static int countItems(ClusterImage image, @Nullable List<TopicReference> topics) {
+        Iterator<TopicInfo> remaining = topics == null
+                ? image.topics().values().iterator()
+                : topics.stream()
+                        .flatMap(topic -> Stream.ofNullable(topic.findTopic(image)))
+                        .iterator();
+        int itemCount = topics == null ? image.topics().size() : topics.size();
+        while (itemCount <= RequestContext.MAX_INLINE_ITEM_COUNT && remaining.hasNext()) {
+            itemCount += remaining.next().partitions().size();
+        }
+        return itemCount;
+    }
+
+    /** Version 0 has no null array, and an empty one means all topics. */
+    private static boolean selectsAllTopics(MetadataRequestData request, RequestContext context) {
+        return request.topics() == null || (request.topics().isEmpty() && context.getVersion() == 0);
     }
 
     private MetadataResponseData createResponse(
-            MetadataRequestData request, RequestContext context, Map<String, Errors> creationRefusals) {
-        ClusterImage image = shards.getImage();
+            ClusterImage image,
+            MetadataRequestData request,
+            RequestContext context,
+            Map<String, Errors> creationRefusals) {
         List<BrokerAddress> brokers = BrokerAddress.listLiveBrokers(image, context.getListenerName());
         MetadataResponseData response =
                 new MetadataResponseData().setClusterId(config.clusterId()).setControllerId(selectController(brokers));
@@ -90,12 +155,8 @@ public final class MetadataApis implements ApiFamily {
                             .setRack(broker.rack()));
         }
         Permissions permissions = context.getPermissions();
-        TopicDescriber describer = describersByListener.compute(
-                context.getListenerName(),
-                (_, cached) ->
-                        cached != null && cached.describesImage(image) ? cached : new TopicDescriber(image, brokers));
-        // Version 0 has no null array, and an empty one means all topics.
-        if (request.topics() == null || (request.topics().isEmpty() && context.getVersion() == 0)) {
+        TopicDescriber describer = new TopicDescriber(image, brokers);
+        if (selectsAllTopics(request, context)) {
             image.topicsByName().values().stream()
                     .filter(topic -> permissions.isAllowedOnTopic(AclOperation.DESCRIBE, topic.name()))
                     .forEach(topic -> response.topics().add(describer.describeTopic(topic)));
@@ -190,7 +251,8 @@ public final class MetadataApis implements ApiFamily {
     }
 
     private static List<TopicReference> listTopics(MetadataRequestData request) {
-        return request.topics().stream()
+        return Stream.ofNullable(request.topics())
+                .flatMap(List::stream)
                 .map(topic -> topic.topicId().equals(Uuid.ZERO_UUID)
                         ? new TopicReference(Objects.requireNonNullElse(topic.name(), ""), Uuid.ZERO_UUID)
                         : new TopicReference("", topic.topicId()))

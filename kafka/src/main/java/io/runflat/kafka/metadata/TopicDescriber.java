@@ -2,7 +2,6 @@ package io.runflat.kafka.metadata;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
-import io.runflat.common.TopicId;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.BrokerInfo;
@@ -11,40 +10,27 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 
-/**
- * Describes topics of one image to the clients of one listener. Responses share each topic's partition list, because
- * thousands of clients ask for the same one after a reconnect or an election. Thread-safe.
- */
+/** Describes topics of one image to the clients of one listener. */
 final class TopicDescriber {
     private final Int2ObjectHashMap<BrokerInfo> liveBrokers = new Int2ObjectHashMap<>();
-    private final Map<TopicId, List<MetadataResponsePartition>> partitionsByTopic = new ConcurrentHashMap<>();
-    private final ClusterImage image;
 
     TopicDescriber(ClusterImage image, List<BrokerAddress> addresses) {
-        this.image = image;
+
         addresses.forEach(
                 address -> liveBrokers.put(address.id(), image.brokers().get(address.id())));
     }
 
-    @SuppressWarnings("ReferenceEquality") // Each change of the metadata creates an image.
-    boolean describesImage(ClusterImage other) {
-        return image == other;
-    }
-
-    /** The caller must not modify the result's partitions. */
     MetadataResponseTopic describeTopic(TopicInfo topic) {
         return new MetadataResponseTopic()
                 .setName(topic.name())
                 .setTopicId(TopicReference.convertToUuid(topic.id()))
                 .setIsInternal(topic.name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
-                .setPartitions(partitionsByTopic.computeIfAbsent(topic.id(), _ -> describePartitions(topic)));
+                .setPartitions(describePartitions(topic));
     }
 
     private List<MetadataResponsePartition> describePartitions(TopicInfo topic) {

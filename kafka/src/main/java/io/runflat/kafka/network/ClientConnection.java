@@ -9,29 +9,39 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.Shard;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
-import org.apache.kafka.common.protocol.ApiKeys;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection, owned by a shard's event loop. It dispatches requests in arrival order without waiting for
- * earlier responses, except that a Fetch waits for the previous Fetch. During authentication it dispatches one
- * request at a time. It stops reading while a limit is reached or a quota mutes it.
+ * One client connection, owned by a shard's event loop. It dispatches requests in arrival order and in turns of bounded
+ * length, without waiting for earlier responses except as {@link RequestClass} says. During authentication it dispatches
+ * one request at a time. It stops reading while a limit is reached or a quota mutes it.
  */
 public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
     private static final long MEMORY_RETRY_MS = 5;
 
+    /** A turn ends after this many requests, or with the request that reaches {@link #MAX_TURN_BYTES}. */
+    private static final int MAX_TURN_REQUEST_COUNT = 16;
+
+    private static final int MAX_TURN_BYTES = 16 * 1024;
+
+    /** Reading pauses while this much input waits for its turn. */
+    private static final int MAX_QUEUED_INPUT_BYTES = 1 << 20;
+
     private final Channel channel;
     private final String listenerName;
     private final Shard shard;
-    private final ApiRegistry registry;
+
     private final ConnectionLimits limits;
     private final ClientSession session;
     private final RequestMetrics metrics;
@@ -41,17 +51,18 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private final ResponseQueue responses;
     private final ReadAdmission readAdmission;
     private final ConnectionTimeouts timeouts;
-    /** A Fetch behind another Fetch, or a request that waits for heap. */
-    private @Nullable ByteBuf blockedFrame;
-
-    /** The estimated heap of {@code blockedFrame} if it waits for heap, otherwise 0. */
-    private long blockedHeapBytes;
+    private final RequestDispatcher dispatcher;
+    private final Executor loopFlow;
+    private final Executor workerFlow;
+    private final Runnable turnTask = this::runTurn;
 
     private @Nullable ScheduledTask timeoutCheck;
 
     private boolean started;
     private boolean memoryRetryScheduled;
     private boolean unmuteScheduled;
+    private boolean turnScheduled;
+    private boolean draining;
     private boolean closed;
 
     public ClientConnection(
@@ -68,15 +79,36 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.listenerName = listenerName;
         this.shard = shard;
-        this.registry = registry;
+
         this.limits = limits;
         this.session = session;
         this.requestSizes = new RequestFrameDecoder.SizeRange(
                 RequestFrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
-        this.frames = new RequestFrameDecoder(channel.alloc(), limits.requestMemory());
-        this.responses = new ResponseQueue(this, limits.responseMemory());
-        this.readAdmission = new ReadAdmission(limits.requestMemory());
+        this.loopFlow = limits.workers().createShardFlow(shard.getIndex());
+        this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
+        this.frames = new RequestFrameDecoder(channel.alloc(), limits.getBudget(Pool.REQUESTS));
+        this.responses = new ResponseQueue(this, limits.memory());
+        this.readAdmission = new ReadAdmission(limits.getBudget(Pool.REQUESTS));
         this.timeouts = new ConnectionTimeouts(limits, shard.getLoop().getClock());
+        this.dispatcher = new RequestDispatcher(this, registry, limits);
+    }
+
+    public ClientMemory getMemory() {
+        return limits.memory();
+    }
+
+    public Workers getWorkers() {
+        return limits.workers();
+    }
+
+    /** Runs tasks on this connection's loop, in fair order with other connections. Thread-safe. */
+    public Executor getLoopFlow() {
+        return loopFlow;
+    }
+
+    /** Runs tasks on a request worker. An exception in a task terminates the process. Thread-safe. */
+    public Executor getWorkerFlow() {
+        return workerFlow;
     }
 
     public Channel getChannel() {
@@ -110,7 +142,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (!session.isAuthenticated()) {
             shard.getLoop().scheduleMs(session.getLimits().authenticationTimeoutMs(), this::checkAuthentication);
         }
-        dispatchRequests();
+        resumeDispatching();
     }
 
     @Override
@@ -122,23 +154,16 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         recordActivity();
         frames.addInput(input);
-        dispatchRequests();
+        if (frames.getQueuedBytes() >= MAX_QUEUED_INPUT_BYTES
+                || limits.getBudget(Pool.REQUESTS).isExhausted()) {
+            channel.config().setAutoRead(false);
+        }
+        resumeDispatching();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        // A producer with acks=0 may close right after its last write, so received Produce requests still count.
-        for (ByteBuf frame = pollFrame(); frame != null; frame = pollFrame()) {
-            if (session.isAuthenticated() && RequestDecoder.getApiKey(frame) == ApiKeys.PRODUCE.id) {
-                dispatchFrame(frame);
-                if (blockedHeapBytes > 0) {
-                    break;
-                }
-            } else {
-                releaseFrame(frame);
-            }
-        }
-        releaseResources();
+        startDraining();
     }
 
     @Override
@@ -190,27 +215,68 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** Thread-safe. */
     void releaseFrame(ByteBuf frame) {
-        limits.requestMemory().releaseBytes(frame.readableBytes());
+        limits.getBudget(Pool.REQUESTS).releaseBytes(frame.readableBytes());
         frame.release();
     }
 
-    void dispatchRequests() {
-        while (channel.isOpen() && canDispatch() && !isWaitingForHeap()) {
+    /** Whether the peer has closed the connection and its remaining requests are being dispatched. */
+    boolean isDraining() {
+        return draining;
+    }
+
+    /** Schedules a turn, unless it could neither dispatch a request nor change whether the socket is read. */
+    void resumeDispatching() {
+        boolean hasWork = frames.getQueuedBytes() > 0
+                || !dispatcher.isIdle()
+                || draining
+                || !channel.config().isAutoRead();
+        if (hasWork && !turnScheduled && !closed) {
+            turnScheduled = true;
+            loopFlow.execute(turnTask);
+        }
+    }
+
+    /** A large response that the client does not read holds memory that others may need before the next periodic check. */
+    void scheduleTimeoutCheck() {
+        shard.getLoop().scheduleMs(ConnectionTimeouts.OTHER_RESPONSE_TIMEOUT_MS, this::checkTimeouts);
+    }
+
+    private void runTurn() {
+        turnScheduled = false;
+        int requestCount = 0;
+        int byteCount = 0;
+        while (!closed && (draining || canDispatch()) && dispatcher.dispatchPendingFrame()) {
+            if (frames.getQueuedBytes() > 0
+                    && (requestCount == MAX_TURN_REQUEST_COUNT || byteCount >= MAX_TURN_BYTES)) {
+                resumeDispatching();
+                return;
+            }
             ByteBuf frame = pollFrame();
             if (frame == null) {
                 break;
             }
-            if (responses.hasFetchInFlight() && RequestDecoder.getApiKey(frame) == ApiKeys.FETCH.id) {
-                blockedFrame = frame;
-                break;
-            }
-            dispatchFrame(frame);
+            requestCount++;
+            byteCount += frame.readableBytes();
+            dispatcher.addFrame(frame);
         }
-        if (!closed) {
+        if (draining && dispatcher.isIdle()) {
+            releaseResources();
+        } else if (!closed) {
             if (frames.getPartialFrameSize() > 0) {
                 timeouts.recordPartialFrame();
             }
-            channel.config().setAutoRead(canDispatch() && blockedFrame == null && hasReadMemory());
+            channel.config().setAutoRead(canDispatch() && dispatcher.isIdle() && hasReadMemory());
+        }
+    }
+
+    /** A producer with acks=0 may close right after its last write, so received requests still count. */
+    private void startDraining() {
+        if (session.isAuthenticated() && !session.hasExchange()) {
+            draining = true;
+            responses.scheduleWrite();
+            resumeDispatching();
+        } else {
+            releaseResources();
         }
     }
 
@@ -236,7 +302,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             shard.getLoop().scheduleNanos(muteNanos, () -> {
                 unmuteScheduled = false;
                 recordActivity();
-                dispatchRequests();
+                resumeDispatching();
             });
         }
         return muteNanos == 0 && responses.hasCapacity();
@@ -259,12 +325,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private @Nullable ByteBuf pollFrame() {
-        ByteBuf frame = blockedFrame;
-        blockedFrame = null;
-        blockedHeapBytes = 0;
-        if (frame != null || closed) {
-            return frame;
+        if (closed) {
+            return null;
         }
+        ByteBuf frame = null;
         try {
             frame = frames.pollFrame(getFrameSizes());
         } catch (MalformedDataException e) {
@@ -277,82 +341,26 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         return frame;
     }
 
-    private void dispatchFrame(ByteBuf frame) {
-        RequestDecoder.DecodedRequest decoded;
-        try {
-            decoded = RequestDecoder.decodeRequest(frame, registry, session);
-        } catch (RuntimeException e) {
-            releaseFrame(frame);
-            closeChannel("invalid request: " + e);
-            return;
-        }
-        ApiKeys key = decoded.api().key();
-        RequestHeap.Reservation heap = limits.requestHeap().tryReserve(key, decoded.heapBytes(), !responses.isEmpty());
-        if (heap == null && limits.requestHeap().shouldWait(key, decoded.heapBytes())) {
-            // Only the frame is kept, since the decoded request is part of what the budget limits.
-            CodeProbes.recordHit("kafka.request_heap_exhausted");
-            blockedFrame = frame;
-            blockedHeapBytes = decoded.heapBytes();
-            scheduleMemoryRetry();
-            return;
-        }
-        if (heap == null) {
-            releaseFrame(frame);
-            closeChannel("the heap for large requests is exhausted, and a " + key.name + " request needs about "
-                    + decoded.heapBytes() + " bytes");
-            return;
-        }
-        InFlightRequest request = new InFlightRequest(this, key, decoded.header(), frame, decoded.recordRanges(), heap);
-        if (key != ApiKeys.PRODUCE) {
-            releaseFrame(frame);
-        }
-        responses.addRequest(request);
-        try {
-            decoded.api().handler().accept(decoded.body(), request);
-        } catch (RuntimeException e) {
-            heap.releaseBytes();
-            LOG.error("The handler of {} failed; report this as a bug", request, e);
-            closeChannel(e.toString());
-        }
-    }
-
-    private boolean isWaitingForHeap() {
-        if (blockedFrame == null || blockedHeapBytes == 0) {
-            return false;
-        }
-        ApiKeys key = ApiKeys.forId(RequestDecoder.getApiKey(blockedFrame));
-        if (limits.requestHeap().canRetry(key, blockedHeapBytes, !responses.isEmpty())) {
-            return false;
-        }
-        scheduleMemoryRetry();
-        return true;
-    }
-
     private boolean hasReadMemory() {
         boolean admitted = readAdmission.tryAdmitRead(!responses.isEmpty(), frames.getPartialFrameSize());
         if (!admitted && !memoryRetryScheduled) {
             CodeProbes.recordHit("kafka.request_memory_exhausted");
-            scheduleMemoryRetry();
+            memoryRetryScheduled = true;
+            shard.getLoop().scheduleMs(MEMORY_RETRY_MS, () -> {
+                memoryRetryScheduled = false;
+                resumeDispatching();
+            });
         }
         return admitted;
     }
 
-    private void scheduleMemoryRetry() {
-        if (!memoryRetryScheduled) {
-            memoryRetryScheduled = true;
-            shard.getLoop().scheduleMs(MEMORY_RETRY_MS, () -> {
-                memoryRetryScheduled = false;
-                dispatchRequests();
-            });
-        }
-    }
-
     private void checkTimeouts() {
         if (!channel.isOpen()) {
-            releaseResources();
+            startDraining();
             return;
         }
-        String reason = timeouts.findCloseReason(!responses.isEmpty() || unmuteScheduled, responses.hasUnsentBytes());
+        String reason =
+                timeouts.findCloseReason(!responses.isEmpty() || !dispatcher.isIdle() || unmuteScheduled, responses);
         if (reason != null) {
             closeChannel(reason);
         }
@@ -364,10 +372,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (timeoutCheck != null) {
             timeoutCheck.cancel();
         }
-        if (blockedFrame != null) {
-            releaseFrame(blockedFrame);
-            blockedFrame = null;
-        }
+        dispatcher.close();
         frames.releaseBuffers();
         readAdmission.releaseOvercommit();
         responses.scheduleWrite();

@@ -1,6 +1,7 @@
 package io.runflat.kafka.network;
 
 import io.runflat.common.Clock;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Detects that one connection is idle, or holds exhausted memory without progress. Owned by the connection's loop. */
@@ -9,6 +10,9 @@ final class ConnectionTimeouts {
 
     /** While memory is exhausted, how long a connection may hold an incomplete request or an unread response. */
     private static final long STALL_TIMEOUT_MS = 20_000;
+
+    /** Shorter, because large responses other than Fetch wait while their pool is exhausted. */
+    static final long OTHER_RESPONSE_TIMEOUT_MS = 3_000;
 
     private static final long NO_TIME = Long.MAX_VALUE;
 
@@ -42,17 +46,21 @@ final class ConnectionTimeouts {
 
     /** Returns null if no timeout has expired. {@code waitsForBroker} means a request in flight or a quota's mute. */
     @Nullable
-    String findCloseReason(boolean waitsForBroker, boolean hasUnsentBytes) {
+    String findCloseReason(boolean waitsForBroker, ResponseQueue responses) {
         long nowMs = clock.getMonotonicMs();
         long idleMs = nowMs - lastActivityMs;
         if (idleMs >= limits.idleTimeoutMs() && !waitsForBroker) {
             return "idle for connections.max.idle.ms=" + limits.idleTimeoutMs();
         }
-        if (limits.requestMemory().isExhausted() && partialFrameStartMs <= nowMs - STALL_TIMEOUT_MS) {
+        if (limits.getBudget(ClientMemory.Pool.REQUESTS).isExhausted()
+                && partialFrameStartMs <= nowMs - STALL_TIMEOUT_MS) {
             return "request memory is exhausted and a request is incomplete after " + STALL_TIMEOUT_MS + " ms";
         }
-        if (limits.responseMemory().isExhausted() && hasUnsentBytes && idleMs >= STALL_TIMEOUT_MS) {
-            return "response memory is exhausted and a response is unread after " + STALL_TIMEOUT_MS + " ms";
+        for (ClientMemory.Pool pool : List.of(ClientMemory.Pool.RESPONSES, ClientMemory.Pool.OTHER_RESPONSES)) {
+            long timeoutMs = pool == ClientMemory.Pool.RESPONSES ? STALL_TIMEOUT_MS : OTHER_RESPONSE_TIMEOUT_MS;
+            if (limits.getBudget(pool).isExhausted() && responses.getUnreadMs(pool) >= timeoutMs) {
+                return "the memory pool " + pool + " is exhausted and a response is unread after " + timeoutMs + " ms";
+            }
         }
         return null;
     }

@@ -18,9 +18,18 @@ public final class MemoryBudget {
         usedBytes.addAndGet(byteCount);
     }
 
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
     /** Adds {@code byteCount} unless the budget is already exhausted. */
-    boolean tryAddBytes(long byteCount) {
-        return usedBytes.getAndUpdate(used -> used < limitBytes ? used + byteCount : used) < limitBytes;
+    public boolean tryAddBytes(long byteCount) {
+        return tryAddBytes(byteCount, limitBytes);
+    }
+
+    /** Adds {@code byteCount} unless {@code thresholdBytes} are already in use. */
+    boolean tryAddBytes(long byteCount, long thresholdBytes) {
+        return usedBytes.getAndUpdate(used -> used < thresholdBytes ? used + byteCount : used) < thresholdBytes;
     }
 
     public void releaseBytes(long byteCount) {

@@ -31,8 +31,8 @@ final class RequestDecoder {
         return frame.getShort(frame.readerIndex());
     }
 
-    /** Throws an unchecked exception if the request is malformed or unsupported. */
-    static DecodedRequest decodeRequest(ByteBuf frame, ApiRegistry registry, ClientSession session) {
+    /** Throws an unchecked exception if the request is malformed or unsupported, or needs more than {@code maxHeapBytes}. */
+    static DecodedRequest decodeRequest(ByteBuf frame, ApiRegistry registry, ClientSession session, long maxHeapBytes) {
         if (session.expectsRawToken()) {
             return wrapRawToken(frame, registry);
         }
@@ -56,7 +56,7 @@ final class RequestDecoder {
             throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
                     + RequestReader.MAX_CONTROL_REQUEST_BYTES);
         }
-        RequestReader reader = new RequestReader(frame.nioBuffer().slice());
+        RequestReader reader = new RequestReader(frame.nioBuffer().slice(), maxHeapBytes);
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
         ApiMessage body = api.key().messageType.newRequest();
         body.read(reader, version);

@@ -26,6 +26,7 @@ final class RequestFrameDecoder {
     private final MemoryBudget memory;
 
     private final ArrayDeque<ByteBuf> inputs = new ArrayDeque<>(2);
+    private long queuedBytes;
     private int prefixByteCount;
     private int frameSize;
     private @Nullable ByteBuf partialFrame;
@@ -38,7 +39,13 @@ final class RequestFrameDecoder {
     /** Takes ownership of {@code input}. */
     void addInput(ByteBuf input) {
         memory.addBytes(input.readableBytes());
+        queuedBytes += input.readableBytes();
         inputs.add(input);
+    }
+
+    /** The input that {@link #pollFrame} has not consumed. */
+    long getQueuedBytes() {
+        return queuedBytes;
     }
 
     /** The declared size of the frame that is being received, or 0. */
@@ -56,9 +63,11 @@ final class RequestFrameDecoder {
         ByteBuf frame = null;
         while (frame == null && !inputs.isEmpty()) {
             ByteBuf input = inputs.element();
+            int readableBytes = input.readableBytes();
             if (readPrefix(input, range) && input.isReadable()) {
                 frame = readBody(input);
             }
+            queuedBytes -= readableBytes - input.readableBytes();
             if (!input.isReadable()) {
                 inputs.remove().release();
             }
@@ -71,6 +80,7 @@ final class RequestFrameDecoder {
     }
 
     void releaseBuffers() {
+        queuedBytes = 0;
         for (ByteBuf input = inputs.poll(); input != null; input = inputs.poll()) {
             memory.releaseBytes(input.readableBytes());
             input.release();

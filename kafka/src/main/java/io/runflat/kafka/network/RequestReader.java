@@ -1,6 +1,7 @@
 package io.runflat.kafka.network;
 
 import io.runflat.common.MalformedDataException;
+import io.runflat.kafka.protocol.ProtocolStrings;
 import java.nio.ByteBuffer;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -18,11 +19,20 @@ final class RequestReader extends ByteBufferAccessor {
     static final int MAX_CONTROL_REQUEST_BYTES = 16 << 20;
 
     private final IntArrayList recordRanges = new IntArrayList();
+    private final long maxHeapBytes;
     private int fieldCount;
     private long copiedBytes;
 
-    RequestReader(ByteBuffer frame) {
+    /** The estimated heap exceeds the limit of the reader. Has no stack trace, since it also selects the slow path. */
+    static final class HeapLimitException extends RuntimeException {
+        HeapLimitException(long maxHeapBytes) {
+            super("the request needs more than the limit of " + maxHeapBytes + " bytes of heap", null, false, false);
+        }
+    }
+
+    RequestReader(ByteBuffer frame, long maxHeapBytes) {
         super(frame);
+        this.maxHeapBytes = maxHeapBytes;
     }
 
     long estimateHeapBytes() {
@@ -58,7 +68,18 @@ final class RequestReader extends ByteBufferAccessor {
             throw new MalformedDataException(
                     "request has more than " + MAX_CONTROL_REQUEST_BYTES + " bytes besides its records");
         }
+        checkHeap();
         return super.readArray(length);
+    }
+
+    /** Each malformed byte becomes a character of three bytes, and the result must still fit into a response. */
+    @Override
+    public String readString(int length) {
+        String text = super.readString(length);
+        if (!ProtocolStrings.isEncodable(text)) {
+            throw new MalformedDataException("a string of " + length + " bytes is not UTF-8");
+        }
+        return text;
     }
 
     @Override
@@ -82,6 +103,13 @@ final class RequestReader extends ByteBufferAccessor {
     private void countField() {
         if (++fieldCount > MAX_FIELD_COUNT) {
             throw new MalformedDataException("request has more than " + MAX_FIELD_COUNT + " fields");
+        }
+        checkHeap();
+    }
+
+    private void checkHeap() {
+        if (estimateHeapBytes() > maxHeapBytes) {
+            throw new HeapLimitException(maxHeapBytes);
         }
     }
 }

@@ -29,24 +29,44 @@ final class ResponseEncoder extends ByteBufferAccessor {
         this.remainingCopyBytes = copyBytes;
     }
 
+    /** A response body whose encoded size is known, so that memory can be charged before it is encoded. */
+    record MeasuredBody(ApiMessage body, short version, ObjectSerializationCache cache, MessageSizeAccumulator size) {
+        static MeasuredBody measureBody(ApiMessage body, short version) {
+            MeasuredBody measured =
+                    new MeasuredBody(body, version, new ObjectSerializationCache(), new MessageSizeAccumulator());
+            body.addSize(measured.size, measured.cache, version);
+            return measured;
+        }
+    }
+
+    /** Returns the frame for a body that is already encoded. */
+    static ByteBuf copyFrame(ByteBufAllocator allocator, int correlationId, ApiKeys key, short version, byte[] body) {
+        int taggedFieldBytes = getTaggedFieldBytes(key, version);
+        int capacity = 2 * Integer.BYTES + taggedFieldBytes + body.length;
+        return allocator
+                .directBuffer(capacity, capacity)
+                .writeInt(capacity - Integer.BYTES)
+                .writeInt(correlationId)
+                .writeZero(taggedFieldBytes)
+                .writeBytes(body);
+    }
+
     /** Returns the frame, with its size prefix, as buffers that the caller owns. */
     static List<ByteBuf> encodeFrame(
-            ByteBufAllocator allocator, int correlationId, ApiMessage body, short version, int smallRangeBytes) {
-        ObjectSerializationCache cache = new ObjectSerializationCache();
-        MessageSizeAccumulator size = new MessageSizeAccumulator();
-        body.addSize(size, cache, version);
-        boolean flexibleHeader = ApiKeys.forId(body.apiKey()).responseHeaderVersion(version) >= 1;
-        int headerSize = Integer.BYTES + (flexibleHeader ? 1 : 0);
+            ByteBufAllocator allocator, int correlationId, MeasuredBody measured, int smallRangeBytes) {
+        MessageSizeAccumulator size = measured.size();
+        int taggedFieldBytes = getTaggedFieldBytes(ApiKeys.forId(measured.body().apiKey()), measured.version());
+        int headerSize = Integer.BYTES + taggedFieldBytes;
         int copyBytes = Math.min(smallRangeBytes, MAX_COPIED_BYTES);
         int capacity = Integer.BYTES + headerSize + size.sizeExcludingZeroCopy() + copyBytes;
         ResponseEncoder encoder = new ResponseEncoder(allocator.directBuffer(capacity, capacity), copyBytes);
         try {
             encoder.writeInt(headerSize + size.totalSize());
             encoder.writeInt(correlationId);
-            if (flexibleHeader) {
+            if (taggedFieldBytes > 0) {
                 encoder.writeUnsignedVarint(0);
             }
-            body.write(encoder, cache, version);
+            measured.body().write(encoder, measured.cache(), measured.version());
             encoder.finishSegment();
             return encoder.segments;
         } catch (RuntimeException e) {
@@ -74,6 +94,11 @@ final class ResponseEncoder extends ByteBufferAccessor {
                 segments.add(range.buffer().retainedSlice(range.index(), range.length()));
             }
         }
+    }
+
+    /** A flexible response header ends with an empty list of tagged fields. */
+    private static int getTaggedFieldBytes(ApiKeys key, short version) {
+        return key.responseHeaderVersion(version) >= 1 ? 1 : 0;
     }
 
     private void finishSegment() {

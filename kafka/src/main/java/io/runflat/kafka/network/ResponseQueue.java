@@ -3,6 +3,7 @@ package io.runflat.kafka.network;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.runflat.common.EventLoop;
+import io.runflat.kafka.network.ClientMemory.Pool;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,21 +16,31 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResponseQueue {
     static final int MAX_REQUEST_COUNT = 1024;
+
+    /** A larger response waits for memory, and is written in fair order with other connections' work. */
+    static final int MAX_SMALL_RESPONSE_BYTES = 64 * 1024;
+
     private static final long MAX_REQUEST_BYTES = 32 << 20;
     private static final long MAX_UNSENT_BYTES = 1 << 20;
 
     private final ClientConnection connection;
     private final Channel channel;
     private final EventLoop loop;
-    private final MemoryBudget memory;
+    private final ClientMemory memory;
     private final ArrayDeque<InFlightRequest> requests = new ArrayDeque<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable writeTask = this::writeResponses;
     private long requestBytes;
     private @Nullable InFlightRequest fetchInFlight;
+    private @Nullable InFlightRequest exclusiveRequest;
 
-    ResponseQueue(ClientConnection connection, MemoryBudget memory) {
+    // The responses that were written to the channel and that the socket has not accepted.
+    private int unreadFetchCount;
+    private int unreadOtherCount;
+    private long lastProgressMs;
+
+    ResponseQueue(ClientConnection connection, ClientMemory memory) {
         this.connection = connection;
         this.channel = connection.getChannel();
         this.loop = connection.getShard().getLoop();
@@ -40,25 +51,40 @@ final class ResponseQueue {
     boolean hasCapacity() {
         return requests.size() < MAX_REQUEST_COUNT
                 && requestBytes < MAX_REQUEST_BYTES
-                && unsentBytes.get() < MAX_UNSENT_BYTES;
+                && unsentBytes.get() < MAX_UNSENT_BYTES
+                && !(unreadFetchCount > 0 && memory.getBudget(Pool.RESPONSES).isExhausted())
+                && !(unreadOtherCount > 0
+                        && memory.getBudget(Pool.OTHER_RESPONSES).isExhausted());
+    }
+
+    /** Returns whether a request of {@code requestClass} must wait for an earlier one. */
+    boolean isBlocked(RequestClass requestClass) {
+        if (requestClass == RequestClass.FETCH) {
+            return fetchInFlight != null;
+        }
+        // The request may have completed on another thread since the caller checked the capacity.
+        return requestClass.isExclusive()
+                && exclusiveRequest != null
+                && (exclusiveRequest.getOutcome() == null || !hasCapacity());
     }
 
     boolean isEmpty() {
         return requests.isEmpty();
     }
 
-    boolean hasFetchInFlight() {
-        return fetchInFlight != null;
-    }
-
-    boolean hasUnsentBytes() {
-        return unsentBytes.get() > 0;
+    /** Returns for how long the socket has accepted no whole response while one of {@code pool} waits, or 0. */
+    long getUnreadMs(Pool pool) {
+        int unreadCount = pool == Pool.RESPONSES ? unreadFetchCount : unreadOtherCount;
+        return unreadCount == 0 ? 0 : loop.getClock().getMonotonicMs() - lastProgressMs;
     }
 
     void addRequest(InFlightRequest request) {
         requests.add(request);
         requestBytes += request.getFrameSize();
-        if (request.isFetch()) {
+        if (request.getRequestClass().isExclusive()) {
+            exclusiveRequest = request;
+        }
+        if (request.getRequestClass() == RequestClass.FETCH) {
             fetchInFlight = request;
         } else if (fetchInFlight != null) {
             fetchInFlight.notifySuccessorListener();
@@ -66,24 +92,26 @@ final class ResponseQueue {
     }
 
     /** Thread-safe. */
-    void addUnsentBytes(long byteCount) {
+    void addUnsentBytes(Pool pool, long byteCount) {
         unsentBytes.addAndGet(byteCount);
-        memory.addBytes(byteCount);
+        memory.getBudget(pool).addBytes(byteCount);
     }
 
     /** Thread-safe. */
     void scheduleWrite() {
         if (writeScheduled.compareAndSet(false, true)) {
-            loop.execute(writeTask);
+            (unsentBytes.get() > MAX_SMALL_RESPONSE_BYTES ? connection.getLoopFlow() : loop).execute(writeTask);
         }
     }
 
-    private void writeResponses() {
+    @SuppressWarnings("ReferenceEquality")
+    void writeResponses() {
         writeScheduled.set(false);
         if (!channel.isOpen()) {
             requests.removeIf(this::discardResponse);
             return;
         }
+        boolean wroteLargeResponse = false;
         while (!requests.isEmpty()) {
             InFlightRequest request = requests.element();
             InFlightRequest.Outcome outcome = request.getOutcome();
@@ -92,12 +120,12 @@ final class ResponseQueue {
             }
             requests.remove();
             requestBytes -= request.getFrameSize();
-            if (request.isFetch()) {
-                fetchInFlight = null;
-            }
+            fetchInFlight = request == fetchInFlight ? null : fetchInFlight;
+            exclusiveRequest = request == exclusiveRequest ? null : exclusiveRequest;
             request.recordLatency();
             request.notifyWriteListener();
-            writeSegments(outcome.segments(), outcome.sizeBytes());
+            writeSegments(outcome, request.getRequestClass().getResponsePool());
+            wroteLargeResponse |= outcome.sizeBytes() > MAX_SMALL_RESPONSE_BYTES;
             if (outcome.closeReason() != null) {
                 channel.flush();
                 connection.closeChannel(outcome.closeReason());
@@ -105,25 +133,42 @@ final class ResponseQueue {
             }
         }
         channel.flush();
-        connection.dispatchRequests();
+        if (wroteLargeResponse && unreadOtherCount > 0) {
+            connection.scheduleTimeoutCheck();
+        }
+        connection.resumeDispatching();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write also fails the last one and closes the channel.
-    private void writeSegments(List<ByteBuf> segments, int sizeBytes) {
+    private void writeSegments(InFlightRequest.Outcome outcome, Pool pool) {
+        List<ByteBuf> segments = outcome.segments();
+        if (segments.isEmpty()) {
+            return;
+        }
+        if (unreadFetchCount + unreadOtherCount == 0) {
+            lastProgressMs = loop.getClock().getMonotonicMs();
+        }
+        addUnreadResponses(pool, 1);
         for (int i = 0; i < segments.size() - 1; i++) {
             channel.write(segments.get(i), channel.voidPromise());
         }
-        if (!segments.isEmpty()) {
-            channel.write(segments.getLast()).addListener(_ -> onResponseSent(sizeBytes));
-        }
+        int sizeBytes = outcome.sizeBytes();
+        channel.write(segments.getLast()).addListener(_ -> onResponseSent(pool, sizeBytes));
     }
 
-    private void onResponseSent(int sizeBytes) {
-        boolean blocked = unsentBytes.get() >= MAX_UNSENT_BYTES;
-        addUnsentBytes(-sizeBytes);
+    private void onResponseSent(Pool pool, int sizeBytes) {
+        addUnreadResponses(pool, -1);
+        addUnsentBytes(pool, -sizeBytes);
+        lastProgressMs = loop.getClock().getMonotonicMs();
         connection.recordActivity();
-        if (blocked) {
-            scheduleWrite();
+        connection.resumeDispatching();
+    }
+
+    private void addUnreadResponses(Pool pool, int count) {
+        if (pool == Pool.RESPONSES) {
+            unreadFetchCount += count;
+        } else {
+            unreadOtherCount += count;
         }
     }
 
@@ -133,7 +178,7 @@ final class ResponseQueue {
             return false;
         }
         outcome.segments().forEach(ByteBuf::release);
-        addUnsentBytes(-outcome.sizeBytes());
+        addUnsentBytes(request.getRequestClass().getResponsePool(), -outcome.sizeBytes());
         return true;
     }
 }

@@ -4,8 +4,11 @@ import io.runflat.common.EventLoop;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.kafka.security.SaslStep;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -67,8 +70,8 @@ public final class SaslApis implements ApiFamily {
         // Counting from the arrival hides how long the evaluation took.
         long failureTimeMs =
                 loop.getClock().getMonotonicMs() + session.getLimits().failureDelayMs();
-        session.evaluateToken(data.authBytes(), request.getConnection().getChannel(), loop, step -> {
-            switch (step) {
+        Consumer<SaslStep> respond = step -> {
+            switch (session.completeStep(step)) {
                 case SaslStep.Challenge challenge -> sendToken(request, challenge.token(), isRaw);
                 case SaslStep.Success success -> sendToken(request, success.token(), isRaw);
                 case SaslStep.Failure failure ->
@@ -76,7 +79,18 @@ public final class SaslApis implements ApiFamily {
                             Math.max(failureTimeMs - loop.getClock().getMonotonicMs(), 0),
                             () -> sendFailure(request, failure, isRaw));
             }
-        });
+        };
+        Supplier<SaslStep> evaluation = session.prepareStep(data.authBytes());
+        ClientConnection connection = request.getConnection();
+        connection
+                .getWorkers()
+                .createFlow(Workers.Kind.SASL)
+                .execute(() -> request.runStep(() -> {
+                    SaslStep step = connection.getChannel().isOpen()
+                            ? evaluation.get()
+                            : new SaslStep.Failure("the connection has closed");
+                    loop.execute(() -> request.runStep(() -> respond.accept(step)));
+                }));
     }
 
     private static void sendToken(InFlightRequest request, byte[] token, boolean isRaw) {

@@ -47,6 +47,10 @@ final class LeaderCall {
         return shard.getLoop();
     }
 
+    boolean isComplete() {
+        return complete;
+    }
+
     void startAttempt() {
         if (complete) {
             return;

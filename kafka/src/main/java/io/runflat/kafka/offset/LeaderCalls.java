@@ -17,11 +17,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one request's {@link LeaderCall}s with one task and one timer per shard. */
+/** Runs one request's {@link LeaderCall}s with one timer per shard. */
 final class LeaderCalls {
+    private static final int SLICE_CALL_COUNT = 512;
+
     private final Shards shards;
     private final ClusterImage image;
     private final Permissions permissions;
@@ -57,8 +60,14 @@ final class LeaderCalls {
     }
 
     void startCalls(long timeoutMs) {
+        startCalls(timeoutMs, _ -> {});
+    }
+
+    /** {@code onTimeout} gets the index of each shard whose remaining calls have timed out, on that shard's loop. */
+    void startCalls(long timeoutMs, IntConsumer onTimeout) {
         incompleteShardCount.addAndGet(callsByShard.size());
-        callsByShard.values().forEach(group -> group.loop.execute(() -> group.startCalls(timeoutMs)));
+        callsByShard.forEach((index, group) ->
+                group.loop.execute(() -> group.startCalls(0, timeoutMs, () -> onTimeout.accept(index))));
         onShardComplete();
     }
 
@@ -78,11 +87,16 @@ final class LeaderCalls {
             this.loop = loop;
         }
 
-        void startCalls(long timeoutMs) {
-            calls.forEach(LeaderCall::startAttempt);
-            if (completedCount < calls.size()) {
-                timer = loop.scheduleMs(
-                        timeoutMs, () -> calls.forEach(call -> call.completeWithError(Errors.REQUEST_TIMED_OUT)));
+        void startCalls(int startIndex, long timeoutMs, Runnable onTimeout) {
+            int endIndex = Math.min(startIndex + SLICE_CALL_COUNT, calls.size());
+            calls.subList(startIndex, endIndex).forEach(LeaderCall::startAttempt);
+            if (endIndex < calls.size()) {
+                loop.scheduleNanos(0, () -> startCalls(endIndex, timeoutMs, onTimeout));
+            } else if (completedCount < calls.size()) {
+                timer = loop.scheduleMs(timeoutMs, () -> {
+                    calls.forEach(call -> call.completeWithError(Errors.REQUEST_TIMED_OUT));
+                    onTimeout.run();
+                });
             }
         }
 

@@ -4,9 +4,12 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.network.ClientConnection;
+import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
-import java.util.concurrent.Executor;
+import java.util.List;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -21,11 +24,13 @@ public final class ListOffsetsApi implements ApiFamily {
     private static final long TIMEOUT_MS = 10_000;
 
     private final Shards shards;
-    private final Executor decompressionExecutor;
+    private final List<LookupQueue> lookupQueues;
 
-    public ListOffsetsApi(Shards shards, Executor decompressionExecutor) {
+    public ListOffsetsApi(Shards shards, MemoryBudget lookupMemory) {
         this.shards = shards;
-        this.decompressionExecutor = decompressionExecutor;
+        this.lookupQueues = shards.getShards().stream()
+                .map(shard -> new LookupQueue(shard.getLoop(), lookupMemory))
+                .toList();
     }
 
     @Override
@@ -40,6 +45,7 @@ public final class ListOffsetsApi implements ApiFamily {
     }
 
     private void listOffsets(ListOffsetsRequestData request, RequestContext context) {
+        ClientConnection connection = ((InFlightRequest) context).getConnection();
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         LeaderCalls calls = new LeaderCalls(
                 shards, context.getPermissions(), AclOperation.DESCRIBE, () -> context.sendResponse(response));
@@ -61,10 +67,11 @@ public final class ListOffsetsApi implements ApiFamily {
                                         partition.timestamp(),
                                         context.getVersion(),
                                         result,
-                                        decompressionExecutor)
+                                        connection,
+                                        lookupQueues.get(leader.getId().getShardIndex(lookupQueues.size())))
                                 .startLookup());
             }
         }
-        calls.startCalls(TIMEOUT_MS);
+        calls.startCalls(TIMEOUT_MS, shardIndex -> lookupQueues.get(shardIndex).removeCompleteCalls(connection));
     }
 }

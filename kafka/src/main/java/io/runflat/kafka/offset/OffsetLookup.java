@@ -10,10 +10,11 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.MAX_TIMESTAMP;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
+import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.record.RecordPosition;
+import io.runflat.kafka.schedule.Workers;
 import io.runflat.replication.Partition;
 import io.runflat.storage.BatchLookup;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -27,7 +28,8 @@ record OffsetLookup(
         long timestamp,
         short version,
         ListOffsetsPartitionResponse response,
-        Executor decompressionExecutor) {
+        ClientConnection connection,
+        LookupQueue queue) {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetLookup.class);
     private static final int MIN_LEADER_EPOCH_VERSION = 4;
     private static final int MIN_OFFSET_NOT_AVAILABLE_VERSION = 5;
@@ -87,43 +89,59 @@ record OffsetLookup(
                 });
     }
 
-    /** Runs on a decompression thread, and returns the next step for the shard's event loop. */
+    /** Runs on a lookup worker, and returns the next step for the shard's event loop. */
     private interface BatchSearch {
         Runnable searchBatch(ByteBuf batch, long startOffset);
     }
 
     private void lookUpBatch(Consumer<Consumer<BatchLookup>> query, Runnable onNotFound, BatchSearch search) {
-        if (leader.isClosed()) {
-            call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
+        if (call.isComplete()) {
             return;
         }
-        query.accept(lookup -> {
-            if (leader.isClosed()) {
-                call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
-                return;
-            }
-            switch (lookup) {
-                case BatchLookup.Found found -> {
-                    long startOffset = leader.getLogStartOffset();
-                    decompressionExecutor.execute(
-                            () -> runSearch(search, Unpooled.wrappedBuffer(found.batch()), startOffset));
+        queue.addLookup(connection, call, leader.getTopic().config().maxMessageBytes(), endTurn -> {
+            Consumer<BatchLookup> callback = lookup -> {
+                if (lookup instanceof BatchLookup.Found found && !leader.isClosed()) {
+                    searchOnWorker(search, Unpooled.wrappedBuffer(found.batch()), endTurn);
+                    return;
                 }
-                case BatchLookup.NotFound _ -> onNotFound.run();
-                case BatchLookup.Failed _ -> call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
+                endTurn.run();
+                if (leader.isClosed()) {
+                    call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
+                } else if (lookup instanceof BatchLookup.NotFound) {
+                    onNotFound.run();
+                } else {
+                    call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
+                }
+            };
+            if (leader.isClosed()) {
+                callback.accept(new BatchLookup.Failed());
+            } else {
+                query.accept(callback);
             }
         });
     }
 
-    private void runSearch(BatchSearch search, ByteBuf batch, long startOffset) {
+    private void searchOnWorker(BatchSearch search, ByteBuf batch, Runnable endTurn) {
+        long startOffset = leader.getLogStartOffset();
+        connection.getWorkers().createFlow(Workers.Kind.LOOKUP).execute(() -> {
+            Runnable nextStep = runSearch(search, batch, startOffset);
+            call.getLoop().execute(() -> {
+                endTurn.run();
+                nextStep.run();
+            });
+        });
+    }
+
+    private Runnable runSearch(BatchSearch search, ByteBuf batch, long startOffset) {
         try {
-            call.getLoop().execute(search.searchBatch(batch, startOffset));
+            return search.searchBatch(batch, startOffset);
         } catch (RuntimeException e) {
             LOG.error(
                     "Cannot read the stored batch that ends at offset {} of {}. Check the directory with `runflat log verify`",
                     RecordBatches.getEndOffset(batch, 0),
                     leader.getId(),
                     e);
-            call.getLoop().execute(() -> call.completeWithError(Errors.KAFKA_STORAGE_ERROR));
+            return () -> call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
         }
     }
 

@@ -7,18 +7,18 @@ import io.runflat.metadata.security.Acl;
 import io.runflat.transport.tls.TlsContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What all sessions of a broker share.
  *
  * @param images returns the latest image, on any thread
- * @param saslExecutor runs key derivation; its queue holds at most one task per connection
+ * @param nonceRandom thread-safe
  */
 public record ClientSecurity(
-        SecurityConfig config, Supplier<ClusterImage> images, Executor saslExecutor, ByteQuotas quotas) {
+        SecurityConfig config, Supplier<ClusterImage> images, RandomGenerator nonceRandom, ByteQuotas quotas) {
     public static final String ANONYMOUS = Acl.USER_PREFIX + "ANONYMOUS";
 
     /** The channel's TLS handshake, if any, is complete. Returns null if its certificate maps to no principal. */

@@ -2,9 +2,7 @@ package io.runflat.kafka.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.channel.Channel;
 import io.runflat.common.Clock;
-import io.runflat.common.EventLoop;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclSet;
@@ -17,7 +15,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,25 +89,29 @@ public final class ClientSession {
         usesRawTokens = hasRawTokens;
         exchange = Arrays.stream(ScramMechanism.values())
                 .filter(mechanism -> mechanism.getSaslName().equals(mechanismName))
-                .<SaslExchange>map(mechanism ->
-                        new ScramExchange(mechanism, () -> UUID.randomUUID().toString()))
+                .<SaslExchange>map(mechanism -> new ScramExchange(
+                        mechanism,
+                        () -> new UUID(
+                                        security.nonceRandom().nextLong(),
+                                        security.nonceRandom().nextLong())
+                                .toString()))
                 .findFirst()
                 .orElseGet(PlainExchange::new);
     }
 
-    /** Invokes {@code callback} on {@code loop}, which is the connection's. */
-    public void evaluateToken(byte[] token, Channel channel, EventLoop loop, Consumer<SaslStep> callback) {
+    /** Returns the slow part of an authentication step, for a worker. Its result goes to {@link #completeStep}. */
+    public Supplier<SaslStep> prepareStep(byte[] token) {
         SaslExchange current = Objects.requireNonNull(exchange);
-        security.saslExecutor().execute(() -> {
-            Credentials credentials =
-                    new Credentials(security.images().get(), security.config().bootstrapUser());
-            SaslStep step = channel.isOpen()
-                    ? current.evaluateToken(new String(token, UTF_8), credentials)
-                    : new SaslStep.Failure("the connection has closed");
-            loop.execute(() -> {
-                callback.accept(step instanceof SaslStep.Success success ? completeLogin(success) : step);
-            });
-        });
+        if (token.length > getLimits().maxUnauthenticatedRequestBytes()) {
+            return () -> new SaslStep.Failure("the token exceeds sasl.server.max.receive.size");
+        }
+        return () -> current.evaluateToken(
+                new String(token, UTF_8),
+                new Credentials(security.images().get(), security.config().bootstrapUser()));
+    }
+
+    public SaslStep completeStep(SaslStep step) {
+        return step instanceof SaslStep.Success success ? completeLogin(success) : step;
     }
 
     /** Requests in flight were authorized for the first principal, so a connection never changes it. */

@@ -55,13 +55,15 @@ final class ScramExchange implements SaslExchange {
 
     private SaslStep evaluateFinalMessage(String token, FirstRound first, Credentials credentials) {
         Matcher message = FINAL_MESSAGE.matcher(token);
-        int proofLength = encodeBase64(new byte[mechanism.getDigestBitCount() / Byte.SIZE])
-                .length();
+
         // Older versions of librdkafka send their own nonce once more before the combined one.
         if (!message.matches()
                 || !message.group("nonce").endsWith(first.nonce())
-                || !message.group("binding").equals(encodeBase64(first.header().getBytes(UTF_8)))
-                || message.group("proof").length() != proofLength) {
+                || !message.group("binding").equals(encodeBase64(first.header().getBytes(UTF_8)))) {
+            return SaslStep.Failure.MALFORMED;
+        }
+        byte[] proof = decodeBase64(message.group("proof"));
+        if (proof.length != mechanism.getDigestBitCount() / Byte.SIZE) {
             return SaslStep.Failure.MALFORMED;
         }
         ScramCredential credential = credentials.findCredential(first.user(), mechanism);
@@ -70,7 +72,7 @@ final class ScramExchange implements SaslExchange {
         }
         String transcript = first.transcript() + "," + message.group("signed");
         byte[] clientKey = ScramKeys.computeHmac(mechanism, credential.storedKey(), transcript);
-        byte[] proof = Base64.getDecoder().decode(message.group("proof"));
+
         for (int i = 0; i < clientKey.length; i++) {
             clientKey[i] ^= proof[i];
         }
@@ -79,6 +81,15 @@ final class ScramExchange implements SaslExchange {
         }
         String signature = encodeBase64(ScramKeys.computeHmac(mechanism, credential.serverKey(), transcript));
         return new SaslStep.Success(("v=" + signature).getBytes(UTF_8), first.user());
+    }
+
+    /** Returns no bytes if the padding is invalid. */
+    private static byte[] decodeBase64(String text) {
+        try {
+            return Base64.getDecoder().decode(text);
+        } catch (IllegalArgumentException _) {
+            return new byte[0];
+        }
     }
 
     private static String encodeBase64(byte[] bytes) {

@@ -137,7 +137,7 @@ class MembershipApisTest {
     @Test
     void closesConnectionForTooManyGroups() {
         var request = new DescribeGroupsRequestData()
-                .setGroups(Collections.nCopies(MultiGroupRequests.MAX_GROUP_COUNT + 1, GROUP_ID));
+                .setGroups(Collections.nCopies(MultiGroupRequest.MAX_GROUP_COUNT + 1, GROUP_ID));
         assertThatThrownBy(() -> client.sendRequest(request, 6, DescribeGroupsResponseData.class))
                 .hasMessageContaining("the limit is");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.runflat.groups.GroupCluster;
+import io.runflat.kafka.api.RequestContext;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -40,6 +41,31 @@ class OffsetApisTest {
 
     private final GroupCluster cluster = new GroupCluster(1);
     private final WireClient client = new WireClient(cluster, 0);
+
+    @Test
+    void answersRetriablyIfTheOffsetsDoNotFitIntoMemory() {
+        OffsetFetchRequestData request = new OffsetFetchRequestData();
+        for (int index = 0; index <= RequestContext.MAX_INLINE_ITEM_COUNT; index++) {
+            var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(1);
+            var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                    .setName("orders")
+                    .setPartitions(List.of(partition));
+            client.sendRequest(
+                    new OffsetCommitRequestData().setGroupId("group" + index).setTopics(List.of(topic)),
+                    8,
+                    OffsetCommitResponseData.class);
+            request.groups()
+                    .add(new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                            .setGroupId("group" + index)
+                            .setTopics(null));
+        }
+        client.heapAvailable = false;
+
+        assertThat(client.sendRequest(request, 8, OffsetFetchResponseData.class).groups())
+                .filteredOn(group -> group.topics().isEmpty())
+                .map(group -> Errors.forCode(group.errorCode()))
+                .containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
 
     static Stream<Integer> listCommitVersions() {
         return WireClient.listVersions(ApiKeys.OFFSET_COMMIT);

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -22,6 +23,7 @@ final class WireClient {
     private final ApiRegistry registry = new ApiRegistry();
 
     Permissions permissions = Permissions.UNRESTRICTED;
+    boolean heapAvailable = true;
 
     WireClient(GroupCluster cluster, int brokerId) {
         this.cluster = cluster;
@@ -93,6 +95,36 @@ final class WireClient {
         @Override
         public void sendResponse(ApiMessage response) {
             callback.accept(response);
+        }
+
+        @Override
+        public void runStep(Runnable step) {
+            step.run();
+        }
+
+        @Override
+        public void runOnWorker(Runnable step) {
+            getLoop().execute(step);
+        }
+
+        @Override
+        public void runOnShard(int shardIndex, Runnable step) {
+            cluster.getShards(brokerId).getShards().get(shardIndex).getLoop().execute(step);
+        }
+
+        @Override
+        public boolean tryReserveHeap(long byteCount) {
+            return heapAvailable;
+        }
+
+        @Override
+        public void buildResponse(int itemCount, Supplier<ApiMessage> builder) {
+            sendResponse(builder.get());
+        }
+
+        @Override
+        public void sendEncodedResponse(byte[] body) {
+            throw new AssertionError("group responses are not shared");
         }
 
         @Override

@@ -3,7 +3,8 @@ package io.runflat.server.metrics;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.kafka.KafkaServer;
-import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.network.ClientMemory;
+import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -12,6 +13,7 @@ import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.storage.DataDirectory;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Optional;
 
 /** The requests, directories and role of a broker. Reads only thread-safe state. */
@@ -67,11 +69,12 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         scrape.addValue(Metric.PRODUCED_BYTES_TOTAL, requests.getProducedBytes());
         scrape.addValue(Metric.FETCHED_BYTES_TOTAL, requests.getFetchedBytes());
         scrape.addValue(Metric.CLIENT_CONNECTIONS, kafkaServer.getConnectionCount());
-        KafkaServerConfig limits = config.createKafkaServerConfig();
-        scrape.addValue(Metric.QUEUE_USED_BYTES, kafkaServer.getRequestMemoryBytes(), "requests");
-        scrape.addValue(Metric.QUEUE_USED_BYTES, kafkaServer.getResponseMemoryBytes(), "responses");
-        scrape.addValue(Metric.QUEUE_LIMIT_BYTES, limits.requestMemoryBytes(), "requests");
-        scrape.addValue(Metric.QUEUE_LIMIT_BYTES, limits.responseMemoryBytes(), "responses");
+        for (ClientMemory.Pool pool : ClientMemory.Pool.values()) {
+            MemoryBudget budget = kafkaServer.getMemory().getBudget(pool);
+            String name = pool.name().toLowerCase(Locale.ROOT);
+            scrape.addValue(Metric.QUEUE_USED_BYTES, budget.getUsedBytes(), name);
+            scrape.addValue(Metric.QUEUE_LIMIT_BYTES, budget.getLimitBytes(), name);
+        }
     }
 
     /** A directory that could not be opened counts as failed. */

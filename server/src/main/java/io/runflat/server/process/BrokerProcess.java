@@ -4,6 +4,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.Clock;
 import io.runflat.common.Endpoint;
+import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.security.ConnectionCounter;
@@ -17,6 +18,7 @@ import io.runflat.transport.netty.ThreadEventLoop;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -57,7 +59,8 @@ final class BrokerProcess extends NodeProcess {
                 node.getShards(),
                 node.getControllerChannel(),
                 node.getDirectories(),
-                List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())));
+                List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())),
+                new KafkaEnvironment(Runtime.getRuntime().maxMemory(), ThreadEventLoop::start, new SecureRandom()));
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", PooledByteBufAllocator.DEFAULT);

@@ -1,11 +1,10 @@
 package io.runflat.simulator.cluster;
 
 import io.runflat.common.EventLoop;
+import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.kafka.group.GroupApis;
-import io.runflat.kafka.network.MemoryBudget;
-import io.runflat.kafka.network.RequestHeap;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Shard;
@@ -23,7 +22,7 @@ public final class SimulatedListener {
 
     private static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final long IDLE_TIMEOUT_MS = 600_000;
-    private static final long HEAP_BUDGET_BYTES = 64 << 20;
+    private static final long HEAP_BYTES = 512 << 20;
 
     private final SimulatedBroker broker;
     private final BrokerNode node;
@@ -43,10 +42,10 @@ public final class SimulatedListener {
                 node.getControllerChannel(),
                 node.getDirectories(),
                 List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())),
-                workerLoop,
-                workerLoop,
-                new MemoryBudget(HEAP_BUDGET_BYTES),
-                new RequestHeap(HEAP_BUDGET_BYTES));
+                new KafkaEnvironment(
+                        HEAP_BYTES,
+                        _ -> workerLoop,
+                        broker.cluster.getScheduler().createRandom()));
         for (int index = 0; index < broker.cluster.getConfig().maxShardCount(); index++) {
             Shard shard = shards.get(index % shards.size());
             transport.registerService(

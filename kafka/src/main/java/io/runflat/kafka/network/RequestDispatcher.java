@@ -1,0 +1,190 @@
+package io.runflat.kafka.network;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
+import io.runflat.kafka.api.ApiRegistry;
+import io.runflat.kafka.network.RequestDecoder.DecodedRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one connection's frames, one at a time, through decoding and admission to their handler. Large requests are
+ * decoded on a worker, and no later request starts until the handler has returned. Owned by the connection's loop.
+ */
+final class RequestDispatcher {
+    /** 4,096 fields, which take well under a millisecond to decode. */
+    private static final long MAX_INLINE_HEAP_BYTES = 1 << 20;
+
+    private final ClientConnection connection;
+    private final ApiRegistry registry;
+    private final ConnectionLimits limits;
+    private final ResponseQueue responses;
+    private final MemoryWait heapWait = new MemoryWait();
+
+    /** A frame that waits for an earlier request or for heap. Only the frame is kept, since heap is what is scarce. */
+    private @Nullable ByteBuf pendingFrame;
+
+    private boolean pendingFrameIsLarge;
+
+    /** Whether a worker or a timer will resume the dispatcher. */
+    private boolean suspended;
+
+    private boolean closed;
+
+    RequestDispatcher(ClientConnection connection, ApiRegistry registry, ConnectionLimits limits) {
+        this.connection = connection;
+        this.registry = registry;
+        this.limits = limits;
+        this.responses = connection.getResponseQueue();
+    }
+
+    /** Returns whether {@link #addFrame} may be called. */
+    boolean isIdle() {
+        return pendingFrame == null && !suspended;
+    }
+
+    void addFrame(ByteBuf frame) {
+        pendingFrame = frame;
+        pendingFrameIsLarge = false;
+        heapWait.reset();
+    }
+
+    /** Dispatches the pending frame if there is one and it need not wait. Returns {@link #isIdle}. */
+    boolean dispatchPendingFrame() {
+        ByteBuf frame = pendingFrame;
+        if (frame == null || suspended) {
+            return isIdle();
+        }
+        RequestClass requestClass = connection.getSession().expectsRawToken()
+                ? RequestClass.SASL
+                : RequestClass.classifyApi(RequestDecoder.getApiKey(frame));
+        boolean blocked = responses.isBlocked(requestClass);
+        if (connection.isDraining() && (blocked || !requestClass.hasEffectWithoutResponse())) {
+            discardPendingFrame();
+        } else if (!blocked) {
+            if (pendingFrameIsLarge) {
+                decodeOnWorker(frame, requestClass);
+            } else {
+                decodeInline(frame, requestClass);
+            }
+        }
+        return isIdle();
+    }
+
+    void close() {
+        closed = true;
+        discardPendingFrame();
+    }
+
+    private void decodeInline(ByteBuf frame, RequestClass requestClass) {
+        MemoryBudget budget = limits.getBudget(requestClass.getHeapPool());
+        DecodedRequest decoded;
+        try {
+            long maxHeapBytes = Math.min(MAX_INLINE_HEAP_BYTES, RequestHeap.getMaxRequestBytes(budget));
+            decoded = RequestDecoder.decodeRequest(frame, registry, connection.getSession(), maxHeapBytes);
+        } catch (RequestReader.HeapLimitException _) {
+            CodeProbes.recordHit("kafka.request_decoded_on_worker");
+            pendingFrameIsLarge = true;
+            decodeOnWorker(frame, requestClass);
+            return;
+        } catch (RuntimeException e) {
+            connection.closeChannel("invalid request: " + e);
+            return;
+        }
+        RequestHeap heap = new RequestHeap(budget);
+        if (heap.tryReserveRequest(decoded.heapBytes(), !responses.isEmpty())) {
+            pendingFrame = null;
+            startRequest(frame, decoded, requestClass, heap, false);
+        } else {
+            waitForHeap(requestClass);
+        }
+    }
+
+    /** Each worker decodes one request at a time and only while the pool has room, which bounds the uncharged heap. */
+    private void decodeOnWorker(ByteBuf frame, RequestClass requestClass) {
+        MemoryBudget budget = limits.getBudget(requestClass.getHeapPool());
+        if (budget.isExhausted()) {
+            waitForHeap(requestClass);
+            return;
+        }
+        pendingFrame = null;
+        suspended = true;
+        connection.getWorkerFlow().execute(() -> {
+            Runnable nextStep = decodeLargeFrame(frame, requestClass, budget);
+            connection.getLoopFlow().execute(() -> {
+                suspended = false;
+                nextStep.run();
+                connection.resumeDispatching();
+            });
+        });
+    }
+
+    /** Runs on a worker, which owns {@code frame}, and returns the next step for the connection's loop. */
+    private Runnable decodeLargeFrame(ByteBuf frame, RequestClass requestClass, MemoryBudget budget) {
+        try {
+            if (!budget.isExhausted()) {
+                DecodedRequest decoded = RequestDecoder.decodeRequest(
+                        frame, registry, connection.getSession(), RequestHeap.getMaxRequestBytes(budget));
+                RequestHeap heap = new RequestHeap(budget);
+                if (heap.tryReserveBytes(decoded.heapBytes())) {
+                    return () -> startRequest(frame, decoded, requestClass, heap, true);
+                }
+            }
+        } catch (RuntimeException e) {
+            connection.releaseFrame(frame);
+            return () -> connection.closeChannel("invalid request: " + e);
+        }
+        return () -> {
+            pendingFrame = frame;
+            if (closed) {
+                discardPendingFrame();
+            } else {
+                waitForHeap(requestClass);
+            }
+        };
+    }
+
+    private void waitForHeap(RequestClass requestClass) {
+        CodeProbes.recordHit("kafka.request_heap_exhausted");
+        if (heapWait.hasTimedOut() && (!requestClass.carriesRecords() || connection.isDraining())) {
+            connection.closeChannel("a request waited " + MemoryWait.TIMEOUT_MS + " ms for the memory pool "
+                    + requestClass.getHeapPool());
+            return;
+        }
+        suspended = true;
+        connection.getShard().getLoop().scheduleMs(heapWait.takeDelayMs(), this::resume);
+    }
+
+    private void startRequest(
+            ByteBuf frame, DecodedRequest decoded, RequestClass requestClass, RequestHeap heap, boolean isLarge) {
+        if (closed) {
+            heap.releaseBytes();
+            connection.releaseFrame(frame);
+            return;
+        }
+        InFlightRequest request = new InFlightRequest(connection, decoded, requestClass, frame, heap, isLarge);
+        if (requestClass != RequestClass.PRODUCE) {
+            connection.releaseFrame(frame);
+        }
+        responses.addRequest(request);
+        Runnable handler = () -> decoded.api().handler().accept(decoded.body(), request);
+        if (requestClass.runsOnWorker(isLarge)) {
+            suspended = true;
+            request.runOnWorker(handler);
+            connection.getWorkerFlow().execute(() -> connection.getLoopFlow().execute(this::resume));
+        } else {
+            request.runStep(handler);
+        }
+    }
+
+    private void resume() {
+        suspended = false;
+        connection.resumeDispatching();
+    }
+
+    private void discardPendingFrame() {
+        if (pendingFrame != null) {
+            connection.releaseFrame(pendingFrame);
+            pendingFrame = null;
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.runflat.kafka.schedule;
+
+import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares event loops between flows, each of which runs its own tasks in order, one at a time. Thread-safe.
+ *
+ * <p>Flows run in the order of their deadlines. A deadline is the time of queuing plus the length of two rounds in which
+ * every waiting flow costs as much as this flow's previous task. So a flow of cheap tasks passes any number of expensive
+ * flows, and an expensive flow still runs once its deadline is the earliest.
+ */
+public final class FairExecutor {
+    /** After this long, a loop polls its sockets and runs its other tasks. */
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /** After an idle period, tasks run without a pause for about this long. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final Clock clock;
+    private final int maxBusyPercent;
+    private final long initialCostNanos;
+    private final ArrayDeque<Runner> idleRunners = new ArrayDeque<>();
+    private final PriorityQueue<Flow> waitingFlows = new PriorityQueue<>();
+    private long nextSequence;
+
+    /**
+     * @param maxBusyPercent the share of each loop's time that the tasks may use
+     * @param initialCostNanos the cost that is assumed for the first task of a flow
+     */
+    public FairExecutor(List<? extends EventLoop> loops, int maxBusyPercent, long initialCostNanos) {
+        this.clock = loops.getFirst().getClock();
+        this.maxBusyPercent = maxBusyPercent;
+        this.initialCostNanos = initialCostNanos;
+        loops.forEach(loop -> idleRunners.add(new Runner(loop)));
+    }
+
+    /** The result never runs a task inline. An idle flow needs no cleanup. */
+    public Executor createFlow() {
+        return new Flow();
+    }
+
+    private synchronized @Nullable Runner addTask(Flow flow, Runnable task) {
+        flow.tasks.add(task);
+        if (flow.tasks.size() > 1) {
+            return null;
+        }
+        enqueueFlow(flow, clock.getMonotonicNanos());
+        return idleRunners.poll();
+    }
+
+    private void enqueueFlow(Flow flow, long nowNanos) {
+        flow.deadlineNanos = nowNanos + 2 * flow.costNanos * (waitingFlows.size() + 1);
+        flow.sequence = nextSequence++;
+        waitingFlows.add(flow);
+    }
+
+    private final class Flow implements Executor, Comparable<Flow> {
+        /** The first task stays here while it runs. */
+        private final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
+
+        private long costNanos = initialCostNanos;
+        private long deadlineNanos;
+        private long sequence;
+
+        @Override
+        public void execute(Runnable task) {
+            Runner runner = addTask(this, task);
+            if (runner != null) {
+                runner.start();
+            }
+        }
+
+        @Override
+        public int compareTo(Flow other) {
+            return deadlineNanos == other.deadlineNanos
+                    ? Long.compare(sequence, other.sequence)
+                    : Long.signum(deadlineNanos - other.deadlineNanos);
+        }
+    }
+
+    /** Runs flows on one loop. It is either idle or has exactly one task on that loop. */
+    private final class Runner implements Runnable {
+        private final EventLoop loop;
+        private long resumeTimeNanos;
+
+        Runner(EventLoop loop) {
+            this.loop = loop;
+            this.resumeTimeNanos = clock.getMonotonicNanos() - BURST_NANOS;
+        }
+
+        void start() {
+            long pauseNanos = maxBusyPercent == 100 ? 0 : resumeTimeNanos - clock.getMonotonicNanos();
+            if (pauseNanos > 0) {
+                loop.scheduleNanos(pauseNanos, this);
+            } else {
+                loop.execute(this);
+            }
+        }
+
+        @Override
+        public void run() {
+            long sliceStartNanos = clock.getMonotonicNanos();
+            long nowNanos = sliceStartNanos;
+            resumeTimeNanos = Math.max(resumeTimeNanos, nowNanos - BURST_NANOS);
+            while (true) {
+                Flow flow;
+                Runnable task;
+                synchronized (FairExecutor.this) {
+                    if (waitingFlows.isEmpty()) {
+                        idleRunners.addFirst(this);
+                        return;
+                    }
+                    if (nowNanos - sliceStartNanos >= SLICE_NANOS) {
+                        break;
+                    }
+                    flow = waitingFlows.remove();
+                    task = flow.tasks.element();
+                }
+                long startNanos = nowNanos;
+                task.run();
+                nowNanos = clock.getMonotonicNanos();
+                finishTask(flow, nowNanos - startNanos, nowNanos);
+            }
+            // Unlike execute, a timer runs only after the loop has polled its sockets.
+            loop.scheduleNanos(maxBusyPercent == 100 ? 0 : Math.max(resumeTimeNanos - nowNanos, 0), this);
+        }
+
+        private void finishTask(Flow flow, long costNanos, long nowNanos) {
+            // The limit keeps a pause of the process from counting as the task's cost.
+            long chargedNanos = Math.min(costNanos, 5 * BURST_NANOS);
+            resumeTimeNanos += chargedNanos * 100 / maxBusyPercent;
+            synchronized (FairExecutor.this) {
+                // A single slow task, such as one that a garbage collection interrupted, at most doubles the estimate.
+                flow.costNanos = Math.min(chargedNanos, 2 * flow.costNanos + 1_000);
+                flow.tasks.remove();
+                if (!flow.tasks.isEmpty()) {
+                    enqueueFlow(flow, nowNanos);
+                }
+            }
+        }
+    }
+}

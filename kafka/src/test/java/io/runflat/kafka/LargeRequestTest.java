@@ -1,0 +1,121 @@
+package io.runflat.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.runflat.metadata.TopicInfo;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class LargeRequestTest {
+    private static final int PARTITION_COUNT = 5_000;
+    private static final MetadataRequestData ALL_TOPICS = new MetadataRequestData().setTopics(null);
+
+    @AutoClose
+    private final TestBroker broker = new TestBroker();
+
+    private final TopicInfo topic = broker.createTopic("events", PARTITION_COUNT);
+    private final TestClient client = broker.connectClient();
+
+    @Test
+    void clientsThatDoNotReadStayWithinThePoolAndAreClosed() {
+        List<TestClient> nonReaders =
+                Stream.generate(broker::connectClient).limit(8).toList();
+        for (TestClient nonReader : nonReaders) {
+            nonReader.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void flush(ChannelHandlerContext context) {
+                    // The socket accepts nothing.
+                }
+            });
+            IntStream.range(0, 1_000).forEach(_ -> nonReader.sendRequest(ALL_TOPICS, 12));
+        }
+        broker.scheduler.runForMs(500);
+
+        assertThat(broker.process.getAllocatedBytes())
+                .isBetween(TestBroker.MEMORY_BYTES, TestBroker.MEMORY_BYTES + (1 << 20));
+        client.sendRequest(new MetadataRequestData(), 12);
+        assertThat(client.hasResponseWithin(10)).as("small response").isTrue();
+        client.receiveResponse(MetadataResponseData.class);
+        assertThat(client.callApi(ALL_TOPICS, 12, MetadataResponseData.class).topics())
+                .hasSize(1);
+        assertThat(nonReaders).anyMatch(nonReader -> !nonReader.channel.isOpen());
+    }
+
+    @Test
+    void wideFetchReturnsEveryPartitionAndKeepsTheRequestOrder() {
+        broker.getPartition(topic, PARTITION_COUNT - 1).addBatch(TestBatches.createBatch(10));
+        broker.scheduler.runForMs(1);
+
+        client.sendRequest(createWideFetch(), 12);
+        client.sendRequest(new ApiVersionsRequestData(), 0);
+
+        var partitions = TestRequests.listPartitions(client.receiveResponse(FetchResponseData.class));
+        assertThat(partitions).hasSize(PARTITION_COUNT).allMatch(partition -> partition.highWatermark() >= 0);
+        assertThat(TestRequests.listOffsets(partitions.getLast())).containsExactly(0L);
+        client.receiveResponse(ApiVersionsResponseData.class);
+    }
+
+    /** Closing the broker checks that no memory and no listener remains. */
+    @Test
+    void releasesAWideFetchWhoseConnectionClosesAtAnyStep() {
+        for (int delayMicros = 0; delayMicros < 600; delayMicros += 15) {
+            TestClient closing = broker.connectClient();
+            broker.scheduler.runForMs(5);
+            closing.sendRequest(createWideFetch(), 12);
+            broker.scheduler.scheduleNanos(1_000L * delayMicros, closing.channel::finishAndReleaseAll);
+            assertThat(closing.isClosedWithin(5)).isTrue();
+        }
+    }
+
+    @Test
+    void refusesAStringThatCouldNotBeEncodedAgain() {
+        String name = "x".repeat(11_000);
+        byte[] frame = client.encodeRequest(
+                new DescribeConfigsRequestData()
+                        .setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource()
+                                .setResourceName("events")
+                                .setConfigurationKeys(List.of(name)))),
+                1);
+        for (int index = 0; index < frame.length; index++) {
+            frame[index] = frame[index] == 'x' ? (byte) 0xFF : frame[index];
+        }
+
+        client.sendBytes(frame);
+
+        assertThat(client.isClosedWithin(10)).isTrue();
+        assertThat(client.hasResponseWithin(10)).isFalse();
+    }
+
+    @Test
+    void exceptionInAHandlerClosesOnlyItsConnection() {
+        broker.adminResponder = _ -> "not a response";
+        TestClient other = broker.connectClient();
+
+        client.sendRequest(new DeleteTopicsRequestData().setTopicNames(List.of("events")), 5);
+
+        assertThat(client.isClosedWithin(100)).isTrue();
+        assertThat(other.callApi(ALL_TOPICS, 12, MetadataResponseData.class).topics())
+                .hasSize(1);
+    }
+
+    private FetchRequestData createWideFetch() {
+        return TestRequests.createFetch(
+                topic,
+                IntStream.range(0, PARTITION_COUNT)
+                        .mapToObj(index -> TestRequests.createPosition(index, 0))
+                        .toArray(FetchRequestData.FetchPartition[]::new));
+    }
+}

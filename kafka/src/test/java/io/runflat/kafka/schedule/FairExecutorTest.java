@@ -1,0 +1,124 @@
+package io.runflat.kafka.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FairExecutorTest {
+    private static final long COST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final ManualLoop loop = new ManualLoop();
+
+    @Test
+    void runsTheTasksOfAFlowInOrder() {
+        Executor flow = new FairExecutor(List.of(loop, loop), 100, 0).createFlow();
+        List<Integer> order = new ArrayList<>();
+        IntStream.range(0, 5).forEach(index -> flow.execute(() -> order.add(index)));
+
+        loop.runForMs(1);
+
+        assertThat(order).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void cheapFlowPassesManyExpensiveOnesWhichShareTheRestEqually() {
+        FairExecutor executor = new FairExecutor(List.of(loop), 100, COST_NANOS);
+        List<AtomicInteger> runCounts =
+                Stream.generate(() -> startExpensiveFlow(executor)).limit(200).toList();
+        Executor cheapFlow = executor.createFlow();
+        cheapFlow.execute(() -> {});
+        loop.runForMs(1_000);
+
+        for (int index = 0; index < 100; index++) {
+            AtomicBoolean ran = new AtomicBoolean();
+            cheapFlow.execute(() -> {
+                loop.nowNanos += COST_NANOS / 50;
+                ran.set(true);
+            });
+            loop.runForMs(2);
+            assertThat(ran).isTrue();
+        }
+        assertThat(runCounts).map(AtomicInteger::get).allMatch(count -> count >= 5 && count <= 7);
+    }
+
+    @Test
+    void usesOnlyItsShareOfTheLoop() {
+        AtomicInteger runCount = startExpensiveFlow(new FairExecutor(List.of(loop), 25, COST_NANOS));
+
+        loop.runForMs(1_000);
+
+        assertThat(runCount.get()).isBetween(250, 260);
+    }
+
+    private AtomicInteger startExpensiveFlow(FairExecutor executor) {
+        Executor flow = executor.createFlow();
+        AtomicInteger runCount = new AtomicInteger();
+        flow.execute(new Runnable() {
+            @Override
+            public void run() {
+                loop.nowNanos += COST_NANOS;
+                runCount.incrementAndGet();
+                flow.execute(this);
+            }
+        });
+        return runCount;
+    }
+
+    /** Unlike a simulated loop, its time advances within a task. */
+    private static final class ManualLoop implements EventLoop, Clock {
+        private record Timer(long timeNanos, Runnable task) {}
+
+        private final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::timeNanos));
+        long nowNanos;
+
+        void runForMs(long durationMs) {
+            long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMs);
+            while (!timers.isEmpty() && Math.max(nowNanos, timers.element().timeNanos()) < endNanos) {
+                Timer timer = timers.remove();
+                nowNanos = Math.max(nowNanos, timer.timeNanos());
+                timer.task().run();
+            }
+            nowNanos = Math.max(nowNanos, endNanos);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            scheduleNanos(0, task);
+        }
+
+        @Override
+        public ScheduledTask scheduleNanos(long delayNanos, Runnable task) {
+            Timer timer = new Timer(nowNanos + delayNanos, task);
+            timers.add(timer);
+            return () -> timers.remove(timer);
+        }
+
+        @Override
+        public Clock getClock() {
+            return this;
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getWallClockMs() {
+            return 0;
+        }
+    }
+}
