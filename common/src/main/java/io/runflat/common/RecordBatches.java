@@ -23,6 +23,8 @@ public final class RecordBatches {
     private static final int BASE_SEQUENCE = 53;
     private static final int RECORD_COUNT = 57;
 
+    public static final short LOG_APPEND_TIME_FLAG = 0x08;
+
     /** An attribute that Kafka does not define and that no producer can set. */
     private static final short PLACEHOLDER_FLAG = 0x4000;
 
@@ -97,6 +99,16 @@ public final class RecordBatches {
         buffer.setShort(index + ATTRIBUTES, attributes);
         buffer.setLong(index + MAX_TIMESTAMP, maxTimestamp);
         buffer.setInt(index + CHECKSUM, computeChecksum(buffer, index));
+    }
+
+    /** Returns whether the maximum timestamp is the broker's, and applies to all records. */
+    public static boolean hasLogAppendTime(ByteBuf buffer, int index) {
+        return (getAttributes(buffer, index) & LOG_APPEND_TIME_FLAG) != 0;
+    }
+
+    public static void setLogAppendTime(ByteBuf buffer, int index, long timestampMs) {
+        setAttributesAndMaxTimestamp(
+                buffer, index, (short) (getAttributes(buffer, index) | LOG_APPEND_TIME_FLAG), timestampMs);
     }
 
     /** Appends a batch without records or timestamp that occupies {@code offsetCount} offsets. */

@@ -1,5 +1,7 @@
 package io.runflat.kafka;
 
+import io.runflat.replication.BatchIdentity;
+import io.runflat.replication.AppendOrigin;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -23,6 +25,8 @@ import java.util.function.Consumer;
 
 /** The leader or follower of a partition of {@link TestBroker}, with one epoch history. */
 final class FakePartition extends InMemoryPartition implements EpochHistory {
+    static final long LOG_APPEND_TIME_MS = 1_234_567;
+
     final NavigableMap<Integer, Long> epochStartOffsets = new TreeMap<>(Map.of(TestBroker.LEADER_EPOCH, 0L));
     PartitionError appendError = PartitionError.NONE;
     boolean autoCommit = true;
@@ -74,9 +78,20 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         checkThread();
         PartitionError error = isLeader() ? appendError : checkLeader(ANY_EPOCH);
+        AppendOrigin origin = callback.getOrigin();
+        BatchIdentity identity = BatchIdentity.readIdentity(source, index, length);
+        if (isLeader() && origin.refusals().overtakesRetry(getId(), identity, origin)) {
+            error = PartitionError.EARLIER_BATCH_REFUSED;
+        }
         if (error != PartitionError.NONE) {
+            origin.refusals().recordRefusal(getId(), identity, getInfo().leaderEpoch(), origin);
             callback.onAppendComplete(error, -1);
             return;
+        }
+        origin.refusals().recordAcceptance(getId(), identity);
+        if (getTopic().config().logAppendTime()) {
+            RecordBatches.setLogAppendTime(source, index, LOG_APPEND_TIME_MS);
+            callback.setLogAppendTime(LOG_APPEND_TIME_MS);
         }
         long baseOffset = getLogEndOffset();
         ByteBuf batch = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));

@@ -13,6 +13,7 @@ import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.runflat.kafka.record.RecordComparison;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
@@ -219,9 +220,9 @@ class ProduceTest {
     }
 
     @Test
-    void setsLogAppendTime() {
+    void reportsThePartitionsLogAppendTime() {
         TopicInfo stamped = broker.createTopic("stamped", 1, Map.of("message.timestamp.type", "LogAppendTime"));
-        long nowMs = broker.process.getWallClockMs();
+        long nowMs = FakePartition.LOG_APPEND_TIME_MS;
 
         PartitionProduceResponse result = sendProduce(createProduce(stamped, createBatch("gzip", 10, 1, 2)), 13)
                 .getFirst();
@@ -335,6 +336,27 @@ class ProduceTest {
         partition.appendError = PartitionError.NONE;
 
         assertThat(produceBatch(createIdempotentBatch(1))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void namesTheProducerLimitInAnErrorThatTheClientRetries() {
+        partition.appendError = PartitionError.TOO_MANY_PRODUCERS;
+
+        assertThat(produceBatch(createIdempotentBatch(0))).isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED);
+        PartitionProduceResponse result = sendProduce(createProduce(topic, createIdempotentBatch(0)), 10).getFirst();
+        assertThat(getError(result)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(result.errorMessage()).contains("limit of producer IDs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+    void comparesRecordsApartFromTimestampsAndCompression(String codec) {
+        ByteBuf stored = Unpooled.wrappedBuffer(createBatch(codec, 40_000, 1, 2));
+        byte[] rebuilt = createBatch("none", 40_000, 500, 90_000);
+        assertThat(RecordComparison.haveSameRecords(Unpooled.wrappedBuffer(rebuilt), stored)).isTrue();
+
+        rebuilt[60_000] = 1;
+        assertThat(RecordComparison.haveSameRecords(Unpooled.wrappedBuffer(rebuilt), stored)).isFalse();
     }
 
     @Test

@@ -1,16 +1,27 @@
 package io.runflat.replication;
 
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
 /** Receives the result of {@link Partition#append} exactly once, on the shard's event loop, possibly inline. */
 @FunctionalInterface
 public interface AppendCallback {
     /** With {@link PartitionError#NONE}, the batch is committed at {@code baseOffset}; otherwise the offset is -1. */
     void onAppendComplete(PartitionError error, long baseOffset);
 
+    /** Called before the completion if the stored batch, which may be an earlier attempt, has a LogAppendTime. */
+    default void setLogAppendTime(long timestampMs) {}
+
+    /** Returns null for an append of the broker itself. */
+    default @Nullable AppendOrigin getOrigin() {
+        return null;
+    }
+
     /**
-     * Identifies the batch's client connection, or is 0 for an append of the broker itself. Among the idempotent batches
-     * with one ID, the partition gets all in order from the first that it gets, except those that cannot be retried.
+     * Returns whether two batches with different bytes have the same keys, values and headers, as when a client builds
+     * its retry anew. Each buffer holds one whole batch at index 0.
      */
-    default long getConnectionId() {
-        return 0;
+    default boolean haveSameRecords(ByteBuf batch, ByteBuf storedBatch) {
+        return false;
     }
 }

@@ -17,7 +17,9 @@ public enum PartitionError {
     STORAGE_ERROR,
     INVALID_PRODUCER_EPOCH,
     OUT_OF_ORDER_SEQUENCE_NUMBER,
-    /** The batch is committed, at an offset that is no longer known. Clients report success. */
-    DUPLICATE_SEQUENCE_NUMBER,
+    /** The batch has no sequence and would overtake the retry of an earlier one. Nothing was appended. */
+    EARLIER_BATCH_REFUSED,
+    /** The producer is new, and the topic has used its share of the memory for producers. Nothing was appended. */
+    TOO_MANY_PRODUCERS,
     OFFSET_OUT_OF_RANGE
 }

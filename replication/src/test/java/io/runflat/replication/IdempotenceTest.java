@@ -3,7 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.replication.TestBroker.AppendResult;
-import io.runflat.replication.leader.SequenceGaps;
+import io.runflat.replication.admission.AdmissionRules;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.history.ProducerTable;
 import java.util.List;
@@ -52,7 +52,7 @@ class IdempotenceTest {
     }
 
     @Test
-    void duplicateBeforeLastFiveBatchesSucceedsWithoutAnOffsetOnceCommitted() {
+    void duplicateBeforeLastFiveBatchesGetsItsOffsetOnceCommitted() {
         cluster.getBroker(2).setDiskStalled(true);
         cluster.getBroker(3).setDiskStalled(true);
         for (int sequence = 0; sequence < 6; sequence++) {
@@ -64,11 +64,10 @@ class IdempotenceTest {
 
         cluster.getBroker(2).setDiskStalled(false);
         cluster.getBroker(3).setDiskStalled(false);
-        assertThat(cluster.waitForResult(duplicate).error).isEqualTo(PartitionError.DUPLICATE_SEQUENCE_NUMBER);
-        assertThat(duplicate.baseOffset).isEqualTo(-1);
+        assertThat(cluster.waitForResult(duplicate).baseOffset).isZero();
 
         cluster.electLeader(2, List.of(1, 2, 3));
-        assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.DUPLICATE_SEQUENCE_NUMBER);
+        assertThat(sendAndWait(0, 0).baseOffset).isZero();
         assertThat(cluster.getBroker(2).readCommitted()).hasSize(6);
     }
 
@@ -174,7 +173,7 @@ class IdempotenceTest {
 
     @Test
     void unknownProducerContinuesInOrderAcrossTheSequenceWrap() {
-        for (int attempt = 1; attempt < SequenceGaps.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 1; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
             assertRetriable(0, Integer.MAX_VALUE, 1);
             assertRetriable(0, 1, 1);
         }
@@ -184,7 +183,7 @@ class IdempotenceTest {
 
     @Test
     void unknownProducersMakeProgressWhenMoreRetryThanAreTracked() {
-        for (int attempt = 0; attempt < SequenceGaps.REQUIRED_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
             LongStream.range(0, 1_500)
                     .forEach(producerId -> cluster.getBroker(1).append(0, producerId, 0, 7));
         }
@@ -210,7 +209,7 @@ class IdempotenceTest {
         sendAndWait(0, 0);
         for (; connectionId < 10; connectionId++) {
             assertRetriable(0, 2, 1);
-            cluster.scheduler.runForMs(SequenceGaps.SEQUENCE_ERROR_DELAY_MS);
+            cluster.scheduler.runForMs(AdmissionRules.SEQUENCE_ERROR_DELAY_MS);
         }
 
         assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
@@ -259,7 +258,7 @@ class IdempotenceTest {
         cluster.commitIsr(1, 2, 3);
         assertThat(sendAndWait(0, 2).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
-        cluster.scheduler.runForMs(SequenceGaps.REFUSAL_TIMEOUT_MS);
+        cluster.scheduler.runForMs(RefusalHistory.RETRY_TIMEOUT_MS);
         assertSequenceErrorOnRetry(0, 2);
     }
 
@@ -313,7 +312,7 @@ class IdempotenceTest {
         TestBroker leader = cluster.getBroker(1);
         appendFromNewProducers(100, 2 * TestBroker.MAX_PRODUCER_COUNT);
         cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(14));
-        assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.STORAGE_ERROR);
+        assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.TOO_MANY_PRODUCERS);
         assertThat(cluster.waitForResult(leader.append(0, 100, 0, 0)).baseOffset)
                 .isZero();
         assertThat(cluster.waitForResult(leader.append(0, 100, 0, 1)).error).isEqualTo(PartitionError.NONE);
@@ -330,8 +329,8 @@ class IdempotenceTest {
     }
 
     private void assertSequenceErrorOnRetry(int producerEpoch, int sequence) {
-        assertRetriable(producerEpoch, sequence, SequenceGaps.REQUIRED_ATTEMPT_COUNT);
-        cluster.scheduler.runForMs(SequenceGaps.SEQUENCE_ERROR_DELAY_MS);
+        assertRetriable(producerEpoch, sequence, AdmissionRules.REQUIRED_ATTEMPT_COUNT);
+        cluster.scheduler.runForMs(AdmissionRules.SEQUENCE_ERROR_DELAY_MS);
         assertThat(sendAndWait(producerEpoch, sequence).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.replication;
 
+import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
@@ -31,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 final class TestBroker {
     static final int MAX_PRODUCER_COUNT = 20;
     static final int BATCH_SIZE = 200;
+    private static final long NO_CONNECTION = -1;
 
     final int id;
     final Endpoint endpoint;
@@ -49,6 +51,7 @@ final class TestBroker {
             .withMaxProducerCount(MAX_PRODUCER_COUNT);
 
     private final ControllerChannel controller;
+    private final Map<Long, RefusalHistory> connections = new HashMap<>();
     private PartitionId partitionId;
     private SimulatedEventLoop walLoop;
     private SimulatedEventLoop shardLoop;
@@ -57,6 +60,7 @@ final class TestBroker {
     static final class AppendResult {
         PartitionError error;
         long baseOffset;
+        long logAppendTimeMs = -1;
 
         boolean isDone() {
             return error != null;
@@ -80,6 +84,7 @@ final class TestBroker {
 
     void start() {
         epoch++;
+        connections.clear();
         process = scheduler.createProcess("broker" + id);
         shardLoop = process.createLoop("shard");
         walLoop = process.createIoLoop("wal");
@@ -148,7 +153,11 @@ final class TestBroker {
     }
 
     AppendResult append(long value) {
-        return append(value, RecordBatches.NO_PRODUCER_ID, -1, -1);
+        return append(value, RecordBatches.NO_PRODUCER_ID, -1, -1, NO_CONNECTION);
+    }
+
+    AppendResult appendFromClient(long value, long connectionId) {
+        return append(value, RecordBatches.NO_PRODUCER_ID, -1, -1, connectionId);
     }
 
     AppendResult append(long value, long producerId, int producerEpoch, int sequence) {
@@ -157,6 +166,10 @@ final class TestBroker {
 
     /** Appends a batch of one record whose payload starts with {@code value}. */
     AppendResult append(long value, long producerId, int producerEpoch, int sequence, long connectionId) {
+        return appendBatch(createBatch(value, producerId, producerEpoch, sequence), connectionId);
+    }
+
+    ByteBuf createBatch(long value, long producerId, int producerEpoch, int sequence) {
         ByteBuf batch = Unpooled.buffer(BATCH_SIZE);
         batch.writeLong(0).writeInt(BATCH_SIZE - 12).writeInt(-1).writeByte(RecordBatches.MAGIC);
         batch.writeZero(26)
@@ -166,17 +179,38 @@ final class TestBroker {
                 .writeInt(1);
         batch.writeLong(value).writeZero(batch.writableBytes());
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
+        return batch;
+    }
+
+    AppendResult appendBatch(ByteBuf batch, long connectionId) {
         AppendResult result = new AppendResult();
+        long[] responseTimeMs = {Long.MAX_VALUE};
         execute(() -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, new AppendCallback() {
             @Override
             public void onAppendComplete(PartitionError error, long baseOffset) {
+                responseTimeMs[0] = shardLoop.getClock().getMonotonicMs();
                 result.error = error;
                 result.baseOffset = baseOffset;
             }
 
             @Override
-            public long getConnectionId() {
-                return connectionId;
+            public void setLogAppendTime(long timestampMs) {
+                result.logAppendTimeMs = timestampMs;
+            }
+
+            @Override
+            public boolean haveSameRecords(ByteBuf first, ByteBuf second) {
+                return first.getLong(RecordBatches.HEADER_SIZE) == second.getLong(RecordBatches.HEADER_SIZE);
+            }
+
+            @Override
+            public AppendOrigin getOrigin() {
+                return connectionId == NO_CONNECTION
+                        ? null
+                        : new AppendOrigin(
+                                connections.computeIfAbsent(connectionId, _ -> new RefusalHistory()),
+                                shardLoop.getClock().getMonotonicMs(),
+                                () -> responseTimeMs[0]);
             }
         }));
         return result;

@@ -57,6 +57,7 @@ final class TestCluster implements ControllerChannel {
             .mapToObj(id -> new TestBroker(id, scheduler, network, this, PARTITION_ID))
             .toList();
     private int version;
+    TopicConfig topicConfig = TopicConfig.DEFAULT;
 
     TestCluster() {
         brokers.forEach(TestBroker::start);
@@ -157,7 +158,7 @@ final class TestCluster implements ControllerChannel {
                 forcedElectionEpoch,
                 List.of());
         TopicInfo topic =
-                new TopicInfo(topicId, "events", TopicConfig.DEFAULT, Collections.nCopies(partitionCount, partition));
+                new TopicInfo(topicId, "events", topicConfig, Collections.nCopies(partitionCount, partition));
         return new ClusterImage(
                 1,
                 version,

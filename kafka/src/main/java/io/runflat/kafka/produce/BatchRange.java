@@ -1,6 +1,11 @@
 package io.runflat.kafka.produce;
 
+import io.runflat.replication.BatchIdentity;
 import io.netty.buffer.ByteBuf;
 
 /** The records field of one partition, inside the request's frame. */
-record BatchRange(ByteBuf frame, int index, int length) {}
+record BatchRange(ByteBuf frame, int index, int length) {
+    BatchIdentity readIdentity() {
+        return BatchIdentity.readIdentity(frame, index, length);
+    }
+}

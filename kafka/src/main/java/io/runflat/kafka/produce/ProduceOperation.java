@@ -1,5 +1,9 @@
 package io.runflat.kafka.produce;
 
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.AppendOrigin;
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.network.InFlightRequest;
@@ -26,6 +30,9 @@ final class ProduceOperation {
     private static final int MAX_TIMEOUT_MS = 60_000;
     private static final int MIN_STORAGE_ERROR_VERSION = 4;
     private static final int MIN_HINT_VERSION = 10;
+
+    /** Clients that send older versions, such as librdkafka, do not retry THROTTLING_QUOTA_EXCEEDED. */
+    private static final int MIN_QUOTA_ERROR_VERSION = 11;
 
     private final InFlightRequest request;
     private final Shards shards;
@@ -67,6 +74,28 @@ final class ProduceOperation {
     /** When a response with an error was written; {@link Long#MAX_VALUE} until then. */
     long getResponseTimeMs() {
         return responseTimeMs;
+    }
+
+    AppendOrigin createOrigin(RefusalHistory refusals) {
+        return new AppendOrigin(refusals, arrivalTimeMs, this::getResponseTimeMs);
+    }
+
+    /** Returns the response's error for one that a partition reported. */
+    ApiError convertError(PartitionError error) {
+        return switch (error) {
+            case EARLIER_BATCH_REFUSED ->
+                new ApiError(
+                        Partitions.convertError(error),
+                        "an earlier batch of this partition was refused and must be retried first");
+            case TOO_MANY_PRODUCERS ->
+                new ApiError(
+                        getVersion() >= MIN_QUOTA_ERROR_VERSION
+                                ? Errors.THROTTLING_QUOTA_EXCEEDED
+                                : Partitions.convertError(error),
+                        "the topic has reached its limit of producer IDs on this broker; "
+                                + "new producers are accepted when idle ones expire");
+            default -> new ApiError(Partitions.convertError(error));
+        };
     }
 
     TopicProduceResponse addTopicResponse(TopicProduceData topicData) {
@@ -121,7 +150,7 @@ final class ProduceOperation {
         } else {
             request.closeConnection("Produce with acks=0 failed with " + error);
         }
-        // A fence can retain this operation for as long as the connection is idle.
+        // A refusal can retain this operation for as long as the connection is idle.
         response.responses().clear();
     }
 

@@ -7,7 +7,6 @@ import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.TopicInfo;
-import io.runflat.metadata.TopicNames;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
@@ -24,15 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits one connection's Produce requests by shard. Owned by the connection's event loop. */
 final class ProducePipeline {
-    /** Bounds what an idle connection retains. A request that exceeds it closes the connection. */
-    private static final int MAX_UNKNOWN_PARTITION_COUNT = 1_024;
-
-    private record UnresolvedPartition(TopicReference topic, int index) {}
-
     private final ClientConnection connection;
     private final Shards shards;
     private final List<ValidationQueue> queues;
-    private final RetryFence<UnresolvedPartition> unknownPartitions = new RetryFence<>();
+    private final UnresolvedRefusals unknownPartitions = new UnresolvedRefusals();
 
     ProducePipeline(ClientConnection connection, Shards shards, Executor decompressionExecutor) {
         this.connection = connection;
@@ -69,29 +63,19 @@ final class ProducePipeline {
                 if (topicError.isFailure()) {
                     operation.setError(response, null, topicError);
                 } else if (topic == null || partitionId == null) {
-                    fenceUnknownPartition(new UnresolvedPartition(reference, partitionData.index()), batch, operation);
+                    if (!unknownPartitions.addRefusal(reference, partitionData.index(), batch, operation)) {
+                        connection.closeChannel("Produce requests name more than "
+                                + UnresolvedRefusals.MAX_PARTITION_COUNT + " unknown partitions");
+                    }
                     operation.setError(response, null, new ApiError(reference.getMissingError(topic)));
-                } else if (!unknownPartitions.isEmpty()
-                        && unknownPartitions.isBlocked(
-                                new UnresolvedPartition(reference, partitionData.index()),
-                                RetryFence.Identity.readIdentity(batch))) {
-                    operation.setError(response, null, RetryFence.BLOCKED_ERROR);
                 } else {
+                    UnresolvedRefusals.Refusal earlier = unknownPartitions.removeRefusal(reference, partitionId.index());
                     appends.get(partitionId.getShardIndex(queues.size()))
-                            .addBatch(partitionId, topic.config(), batch, response);
+                            .addBatch(partitionId, topic.config(), batch, response, earlier);
                 }
             }
         }
         submitAppends(operation, appends);
-    }
-
-    private void fenceUnknownPartition(UnresolvedPartition partition, BatchRange batch, ProduceOperation operation) {
-        if (unknownPartitions.getSize() >= MAX_UNKNOWN_PARTITION_COUNT) {
-            connection.closeChannel(
-                    "Produce requests name more than " + MAX_UNKNOWN_PARTITION_COUNT + " unknown partitions");
-        } else if (partition.topic().name().length() <= TopicNames.MAX_LENGTH) {
-            unknownPartitions.addRefusal(partition, RetryFence.Identity.readIdentity(batch), operation);
-        }
     }
 
     /** The connection's own shard comes last, so that the other shards work in parallel with it. */

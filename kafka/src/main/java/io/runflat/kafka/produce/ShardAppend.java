@@ -1,8 +1,11 @@
 package io.runflat.kafka.produce;
 
+import io.netty.buffer.ByteBuf;
+import io.runflat.kafka.record.RecordComparison;
+import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.AppendOrigin;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
-import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordReader;
@@ -12,7 +15,6 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
@@ -35,6 +37,7 @@ final class ShardAppend {
 
     private final ProduceOperation operation;
     private final ValidationQueue queue;
+    private final AppendOrigin origin;
     private final List<Batch> batches = new ArrayList<>();
     private int batchBytes;
     private int validatedCount;
@@ -47,11 +50,13 @@ final class ShardAppend {
     ShardAppend(ProduceOperation operation, ValidationQueue queue) {
         this.operation = operation;
         this.queue = queue;
+        this.origin = operation.createOrigin(queue.getRefusals());
     }
 
-    void addBatch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response) {
+    /** {@code earlierRefusal} is from the time before the partition existed. */
+    void addBatch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response, UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
         batchBytes += range.length();
-        batches.add(new Batch(partitionId, config, range, response));
+        batches.add(new Batch(partitionId, config, range, response, earlierRefusal));
     }
 
     boolean isEmpty() {
@@ -88,7 +93,6 @@ final class ShardAppend {
 
     void appendBatches() {
         appendTimeNanos = getNowNanos();
-        queue.getFence().removeExpired(operation);
         for (Batch batch : batches) {
             batch.appendBatch();
         }
@@ -106,25 +110,20 @@ final class ShardAppend {
         return queue.getShard().getLoop().getClock().getMonotonicNanos();
     }
 
-    private static boolean isRetriable(ApiError error) {
-        return error.error().exception() instanceof RetriableException;
-    }
-
     private final class Batch implements AppendCallback {
         private final PartitionId partitionId;
         private final TopicConfig config;
         private final BatchRange range;
-        private final RetryFence.Identity identity;
+        private final UnresolvedRefusals.@Nullable Refusal earlierRefusal;
         private final PartitionProduceResponse response;
         private ApiError validationError = ApiError.NONE;
         private @Nullable Partition partition;
-        private long connectionId;
 
-        Batch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response) {
+        Batch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response, UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
             this.partitionId = partitionId;
             this.config = config;
             this.range = range;
-            this.identity = RetryFence.Identity.readIdentity(range);
+            this.earlierRefusal = earlierRefusal;
             this.response = response;
         }
 
@@ -147,24 +146,20 @@ final class ShardAppend {
 
         void appendBatch() {
             partition = queue.getShard().findPartition(partitionId);
-            if (queue.getFence().isBlocked(partitionId, identity)) {
-                boolean leads = partition != null && partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE;
-                operation.setError(response, partitionId, leads ? RetryFence.BLOCKED_ERROR : NOT_LEADER_ERROR);
-                completeBatch();
-            } else if (validationError.isFailure()) {
-                if (isRetriable(validationError)) {
-                    queue.renewConnectionId();
+            RefusalHistory refusals = origin.refusals();
+            if (earlierRefusal != null) {
+                AppendOrigin earlierOrigin = earlierRefusal.operation().createOrigin(refusals);
+                refusals.recordRefusal(partitionId, earlierRefusal.batch(), RefusalHistory.NO_EPOCH, earlierOrigin);
+            }
+            if (validationError.isFailure()) {
+                if (validationError.is(Errors.CORRUPT_MESSAGE)) {
+                    refusals.recordCorruptBatch(partitionId, range.readIdentity(), origin);
                 }
                 failBatch(validationError);
             } else if (partition == null) {
+                refusals.recordRefusal(partitionId, range.readIdentity(), RefusalHistory.NO_EPOCH, origin);
                 failBatch(NOT_LEADER_ERROR);
             } else {
-                if (config.logAppendTime()) {
-                    long nowMs = queue.getShard().getLoop().getClock().getWallClockMs();
-                    BatchValidator.setLogAppendTime(range.frame(), range.index(), nowMs);
-                    response.setLogAppendTimeMs(nowMs);
-                }
-                connectionId = queue.getConnectionId();
                 partition.append(range.frame(), range.index(), range.length(), operation.getTimeoutMs(), this);
             }
         }
@@ -180,19 +175,26 @@ final class ShardAppend {
                 committedBytes += range.length();
                 completeBatch();
             } else {
-                failBatch(new ApiError(Partitions.convertError(error)));
+                failBatch(operation.convertError(error));
             }
         }
 
         @Override
-        public long getConnectionId() {
-            return connectionId;
+        public void setLogAppendTime(long timestampMs) {
+            response.setLogAppendTimeMs(timestampMs);
+        }
+
+        @Override
+        public AppendOrigin getOrigin() {
+            return origin;
+        }
+
+        @Override
+        public boolean haveSameRecords(ByteBuf batch, ByteBuf storedBatch) {
+            return RecordComparison.haveSameRecords(batch, storedBatch);
         }
 
         private void failBatch(ApiError error) {
-            if (isRetriable(error)) {
-                queue.getFence().addRefusal(partitionId, identity, operation);
-            }
             operation.setError(response, partitionId, error);
             completeBatch();
         }

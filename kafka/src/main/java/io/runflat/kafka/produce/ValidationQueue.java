@@ -1,24 +1,20 @@
 package io.runflat.kafka.produce;
 
+import io.runflat.replication.RefusalHistory;
 import io.runflat.common.CodeProbes;
-import io.runflat.common.PartitionId;
 import io.runflat.replication.Shard;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Appends one connection's batches to one shard in arrival order. It holds requests only while the first one is being
  * validated on a decompression thread. Owned by the shard's event loop.
  */
 final class ValidationQueue {
-    private static final AtomicLong LAST_CONNECTION_ID = new AtomicLong();
-
     private final Shard shard;
     private final Executor decompressionExecutor;
     private final ArrayDeque<ShardAppend> appends = new ArrayDeque<>(2);
-    private final RetryFence<PartitionId> fence = new RetryFence<>();
-    private long connectionId = LAST_CONNECTION_ID.incrementAndGet();
+    private final RefusalHistory refusals = new RefusalHistory();
 
     ValidationQueue(Shard shard, Executor decompressionExecutor) {
         this.shard = shard;
@@ -29,18 +25,8 @@ final class ValidationQueue {
         return shard;
     }
 
-    RetryFence<PartitionId> getFence() {
-        return fence;
-    }
-
-    /** See {@link io.runflat.replication.AppendCallback#getConnectionId}. */
-    long getConnectionId() {
-        return connectionId;
-    }
-
-    /** Called when a batch that the client will retry does not reach its partition. */
-    void renewConnectionId() {
-        connectionId = LAST_CONNECTION_ID.incrementAndGet();
+    RefusalHistory getRefusals() {
+        return refusals;
     }
 
     void addAppend(ShardAppend append) {

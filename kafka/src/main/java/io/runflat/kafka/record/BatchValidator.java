@@ -81,11 +81,6 @@ public final class BatchValidator {
         }
     }
 
-    public static void setLogAppendTime(ByteBuf buffer, int index, long timestampMs) {
-        int attributes = RecordBatches.getAttributes(buffer, index) | RecordReader.LOG_APPEND_TIME_FLAG;
-        RecordBatches.setAttributesAndMaxTimestamp(buffer, index, (short) attributes, timestampMs);
-    }
-
     private static ApiError checkAttributes(short attributes, short version) {
         if ((attributes & CONTROL_FLAG) != 0) {
             return createInvalidRecordError("clients cannot write control batches");
@@ -93,7 +88,7 @@ public final class BatchValidator {
         if ((attributes & TRANSACTIONAL_FLAG) != 0) {
             return createInvalidRecordError("Runflat does not support transactions");
         }
-        if ((attributes & RecordReader.LOG_APPEND_TIME_FLAG) != 0) {
+        if ((attributes & RecordBatches.LOG_APPEND_TIME_FLAG) != 0) {
             return new ApiError(Errors.INVALID_TIMESTAMP, "a producer cannot set the timestamp type LogAppendTime");
         }
         if ((attributes & ~RecordReader.CODEC_MASK) != 0) {

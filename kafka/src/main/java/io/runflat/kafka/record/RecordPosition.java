@@ -20,7 +20,7 @@ public record RecordPosition(long offset, long timestamp, int leaderEpoch) {
     private static @Nullable RecordPosition findRecord(
             ByteBuf batch, long minTimestamp, long minOffset, long stopTimestamp) {
         RecordPosition best = null;
-        boolean logAppendTime = (RecordBatches.getAttributes(batch, 0) & RecordReader.LOG_APPEND_TIME_FLAG) != 0;
+        boolean logAppendTime = RecordBatches.hasLogAppendTime(batch, 0);
         try (RecordReader reader = RecordReader.openBatch(batch, 0, RecordReader.MAX_DECOMPRESSED_BYTES)) {
             for (int i = 0; i < RecordBatches.getRecordCount(batch, 0); i++) {
                 reader.readRecord();

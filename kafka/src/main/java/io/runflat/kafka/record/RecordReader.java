@@ -1,5 +1,7 @@
 package io.runflat.kafka.record;
 
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
@@ -18,7 +20,6 @@ import org.xerial.snappy.SnappyError;
  */
 public final class RecordReader implements AutoCloseable {
     public static final int CODEC_MASK = 0x07;
-    public static final int LOG_APPEND_TIME_FLAG = 0x08;
 
     /** The most that one batch may decompress to. */
     public static final int MAX_DECOMPRESSED_BYTES = 64 << 20;
@@ -31,6 +32,7 @@ public final class RecordReader implements AutoCloseable {
     private int index;
     private int endIndex;
     private @Nullable InputStream stream;
+    private @Nullable CRC32C fieldChecksum;
     private long limitBytes;
     private long decompressedBytes;
     private long baseTimestamp;
@@ -44,6 +46,11 @@ public final class RecordReader implements AutoCloseable {
         RecordReader reader = READERS.get();
         reader.resetState(buffer, batchIndex, limitBytes);
         return reader;
+    }
+
+    /** Adds the lengths and bytes of this batch's keys, values and headers to {@code checksum} as they are read. */
+    void setFieldChecksum(CRC32C checksum) {
+        fieldChecksum = checksum;
     }
 
     /** The creation time of the last record read. */
@@ -103,6 +110,7 @@ public final class RecordReader implements AutoCloseable {
 
     private void resetState(ByteBuf buffer, int batchIndex, long limitBytes) {
         this.limitBytes = limitBytes;
+        fieldChecksum = null;
         decompressedBytes = 0;
         baseTimestamp = RecordBatches.getBaseTimestamp(buffer, batchIndex);
         index = batchIndex + RecordBatches.HEADER_SIZE;
@@ -138,11 +146,22 @@ public final class RecordReader implements AutoCloseable {
         if (length < minLength) {
             throw new MalformedDataException("invalid " + fieldName + " length " + length);
         }
+        if (fieldChecksum != null) {
+            fieldChecksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, length));
+        }
         while (length > endIndex - index) {
             length -= endIndex - index;
+            skipBytes(endIndex - index);
             requireMoreBytes();
         }
-        index += Math.max(length, 0);
+        skipBytes(Math.max(length, 0));
+    }
+
+    private void skipBytes(int byteCount) {
+        if (fieldChecksum != null) {
+            fieldChecksum.update(window.nioBuffer(index, byteCount));
+        }
+        index += byteCount;
     }
 
     private int readVarint() {

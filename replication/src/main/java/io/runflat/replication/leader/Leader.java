@@ -14,7 +14,6 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.PartitionLog;
-import io.runflat.storage.ProducerHistory;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,8 +34,7 @@ public final class Leader {
     private final FollowerStreams streams;
     private final PendingAppends pendingAppends = new PendingAppends();
     private final PendingLogStarts pendingLogStarts = new PendingLogStarts();
-    private final SequenceGaps gaps = new SequenceGaps(this::isConfirmed);
-    private final EarlyAppends earlyAppends;
+    private final long startTimeMs;
     private final Ticker.Task tickTask;
 
     private int handoverTarget = PartitionInfo.NO_BROKER;
@@ -57,7 +55,7 @@ public final class Leader {
         this.proposer = new IsrProposer(replica, batcher);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer);
         this.streams = new FollowerStreams(this, replica, replicaSet, sessions);
-        this.earlyAppends = new EarlyAppends(shard, log, this::completeAppend);
+        this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
@@ -95,68 +93,30 @@ public final class Leader {
         return streams;
     }
 
-    /** The caller has checked that the log store has capacity. */
-    public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
-        earlyAppends.submitAppend(source, index, length, timeoutMs, callback);
+    /** When this epoch began, in the shard's time. */
+    public long getStartTimeMs() {
+        return startTimeMs;
     }
 
-    public void refuseAppend(ByteBuf source, int index, PartitionError error, AppendCallback callback) {
-        gaps.recordRefusal(source, index, callback.getConnectionId(), shard.getTimeMs());
-        callback.onAppendComplete(error, -1);
+    public boolean hasEnoughReplicas() {
+        return enoughReplicas;
     }
 
-    private void completeAppend(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
-        long producerId = RecordBatches.getProducerId(source, index);
-        int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
-        long classification = log.getProducerHistory().classifyBatch(source, index);
-
-        if (classification >= 0) {
-            CodeProbes.recordHit("replication.duplicate_batch");
-            gaps.recordAcceptance(producerId);
-            awaitCommit(classification, recordCount, timeoutMs, callback);
-            return;
+    /** Appends a batch that was admitted, and returns its base offset. */
+    public long appendBatch(ByteBuf source, int index, int length) {
+        long baseOffset = log.getEndOffset();
+        RecordBatches.setPosition(source, index, epoch, baseOffset);
+        log.appendBatch(source, index, length);
+        self.receivedOffset = log.getEndOffset();
+        if (RecordBatches.getProducerId(source, index) == RecordBatches.NO_PRODUCER_ID) {
+            drainOffset = log.getEndOffset();
         }
-        if (classification == ProducerHistory.OLD_DUPLICATE) {
-            CodeProbes.recordHit("replication.old_duplicate_batch");
-            gaps.recordAcceptance(producerId);
-            awaitCommit(
-                    log.getEndOffset(),
-                    0,
-                    timeoutMs,
-                    (error, _) -> callback.onAppendComplete(
-                            error == PartitionError.NONE ? PartitionError.DUPLICATE_SEQUENCE_NUMBER : error, -1));
-            return;
-        }
-        if (!enoughReplicas) {
-            refuseAppend(source, index, PartitionError.NOT_ENOUGH_REPLICAS, callback);
-            return;
-        }
-        if (!replica.getStore().hasProducerCapacity()
-                && producerId != RecordBatches.NO_PRODUCER_ID
-                && !log.getProducerHistory().containsProducer(producerId)) {
-            CodeProbes.recordHit("replication.new_producer_refused");
-            refuseAppend(source, index, PartitionError.STORAGE_ERROR, callback);
-            return;
-        }
-        PartitionError error =
-                gaps.checkBatch(classification, source, index, callback.getConnectionId(), shard.getTimeMs());
-        if (error != PartitionError.NONE) {
-            callback.onAppendComplete(error, -1);
-        } else {
-            gaps.recordAcceptance(producerId);
-            long baseOffset = log.getEndOffset();
-            RecordBatches.setPosition(source, index, epoch, baseOffset);
-            log.appendBatch(source, index, length);
-            self.receivedOffset = log.getEndOffset();
-            if (producerId == RecordBatches.NO_PRODUCER_ID) {
-                drainOffset = log.getEndOffset();
-            }
-            streams.scheduleSend(length);
-            awaitCommit(baseOffset, recordCount, timeoutMs, callback);
-        }
+        streams.scheduleSend(length);
+        return baseOffset;
     }
 
-    private void awaitCommit(long baseOffset, int recordCount, int timeoutMs, AppendCallback callback) {
+    /** Completes {@code callback} once the batch at {@code baseOffset} is committed, or with a retriable error. */
+    public void awaitCommit(long baseOffset, int recordCount, int timeoutMs, AppendCallback callback) {
         long endOffset = baseOffset + recordCount;
         if (endOffset <= log.getCommittedOffset()) {
             callback.onAppendComplete(PartitionError.NONE, baseOffset);
@@ -240,7 +200,6 @@ public final class Leader {
         proposer.settleProposal();
         replicaSet.getReplicas().forEach(streams::closeStream);
         pendingAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        earlyAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
         pendingLogStarts.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 

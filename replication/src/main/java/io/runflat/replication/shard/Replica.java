@@ -1,5 +1,6 @@
 package io.runflat.replication.shard;
 
+import io.runflat.replication.admission.AppendAdmission;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.PartitionId;
@@ -33,7 +34,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final ProposalBatcher proposals;
     private final LeaderSessions leaderSessions;
     private final FollowerSessions followerSessions;
-    private final AppendQueue appendQueue;
+    private final AppendAdmission admission;
     private final RangeRepairer repairer;
 
     private @Nullable Leader leader;
@@ -51,7 +52,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         this.proposals = proposals;
         this.leaderSessions = leaderSessions;
         this.followerSessions = followerSessions;
-        this.appendQueue = new AppendQueue(this, state);
+        this.admission = new AppendAdmission(state, this::findLeader, this::isLeadershipExpected);
         this.repairer = new RangeRepairer(state, repairs);
         log.setListener(this);
         applyConfig();
@@ -87,7 +88,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         } else if (follower != null) {
             follower.onPartitionEpochChanged();
         }
-        appendQueue.releaseAppends();
+        admission.decideWaitingBatches();
         state.notifyListeners();
     }
 
@@ -96,7 +97,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         closed = true;
         stopRole();
         repairer.stop();
-        appendQueue.releaseAppends();
+        admission.decideWaitingBatches();
         state.notifyListeners();
     }
 
@@ -140,6 +141,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     public void onReadReady() {
         if (leader != null) {
             leader.onReadReady();
+            admission.decideWaitingBatches();
         }
         state.notifyListeners();
     }
@@ -223,7 +225,7 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
-        appendQueue.append(source, index, length, timeoutMs, callback);
+        admission.submitBatch(source, index, length, timeoutMs, callback);
     }
 
     @Override

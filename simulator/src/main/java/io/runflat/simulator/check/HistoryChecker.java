@@ -63,11 +63,6 @@ public final class HistoryChecker {
                 acknowledgmentCount++;
                 recordCommit(batch, baseOffset);
             }
-            case DUPLICATE_SEQUENCE_NUMBER ->
-                checkPromise(
-                        batch.committedOffset != ProducedBatch.NOT_COMMITTED,
-                        "P1: %s was acknowledged as a duplicate but is not committed",
-                        batch);
             case NOT_ENOUGH_REPLICAS, STORAGE_ERROR -> {
                 // An idempotent batch has other attempts, which may succeed.
                 batch.refused = !batch.stream.isIdempotent();

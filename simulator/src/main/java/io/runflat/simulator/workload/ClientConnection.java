@@ -1,5 +1,7 @@
 package io.runflat.simulator.workload;
 
+import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.AppendOrigin;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.replication.AppendCallback;
@@ -25,7 +27,7 @@ final class ClientConnection {
     private final SimulatedProcess process;
     private final Shard shard;
     private final PartitionId partitionId;
-    private final long id;
+    private final RefusalHistory refusals = new RefusalHistory();
     private long lastRequestArrivalNanos;
     private long lastResponseArrivalNanos;
     private boolean closed;
@@ -37,7 +39,6 @@ final class ClientConnection {
         this.process = broker.getProcess();
         this.shard = shard;
         this.partitionId = partitionId;
-        this.id = cluster.allocateConnectionId();
     }
 
     /** Returns null if the broker is not serving. */
@@ -47,7 +48,7 @@ final class ClientConnection {
         return shards == null ? null : new ClientConnection(cluster, broker, shards.getShard(partitionId), partitionId);
     }
 
-    /** Returns {@code callback} with the ID of this connection. */
+    /** Returns {@code callback} with the origin of this connection. */
     AppendCallback bindCallback(AppendCallback callback) {
         return new AppendCallback() {
             @Override
@@ -56,8 +57,9 @@ final class ClientConnection {
             }
 
             @Override
-            public long getConnectionId() {
-                return id;
+            public AppendOrigin getOrigin() {
+                long nowMs = getLoop().getClock().getMonotonicMs();
+                return new AppendOrigin(refusals, nowMs, () -> nowMs);
             }
         };
     }

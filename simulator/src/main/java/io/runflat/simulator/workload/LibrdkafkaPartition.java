@@ -180,7 +180,7 @@ final class LibrdkafkaPartition {
 
     private void handleResponse(ProducedBatch batch, PartitionError result) {
         switch (result) {
-            case NONE, DUPLICATE_SEQUENCE_NUMBER -> {
+            case NONE -> {
                 consecutiveRaceCount = 0;
                 while (!unacknowledged.getFirst().equals(batch)) {
                     CodeProbes.recordHit("client.implicit_acknowledgment");

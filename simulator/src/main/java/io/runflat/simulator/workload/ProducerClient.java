@@ -161,7 +161,7 @@ public final class ProducerClient extends SimulatedClient {
             ClientConnection source, ProducedBatch batch, PartitionError error, boolean oldest, int leaderEpoch) {
         switch (error) {
             case NONE -> acknowledgeBatch(batch);
-            case OUT_OF_ORDER_SEQUENCE_NUMBER, DUPLICATE_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH -> {
+            case OUT_OF_ORDER_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH -> {
                 if (oldest) {
                     history.checkLeaderIsDeposed(batch, "got " + error, leaderEpoch);
                 }

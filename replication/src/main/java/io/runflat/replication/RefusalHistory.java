@@ -1,0 +1,107 @@
+package io.runflat.replication;
+
+import io.runflat.common.PartitionId;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For one client connection, the oldest batch of each partition and producer that was refused and is still to be
+ * retried. It belongs to the connection because a refusal can precede the replica. Owned by the partitions' shard.
+ *
+ * <p>Clients retry from their oldest unacknowledged batch, and a connection keeps the order. So a batch that returns
+ * with no earlier one in between is its producer's oldest. Attempts on different connections prove nothing.
+ */
+public final class RefusalHistory {
+    /** The leader epoch of a refusal by a broker that did not lead. */
+    public static final int NO_EPOCH = -1;
+
+    /** How long after a refusal is written that requests which were already in transit may arrive. */
+    public static final long TRANSIT_TIME_MS = 50;
+
+    /** A batch that is not retried within this time after its refusal counts as abandoned. */
+    public static final long RETRY_TIMEOUT_MS = 2_000;
+
+    public static final int MAX_REFUSAL_COUNT = 1_024;
+
+    /** {@code attemptCount} and {@code firstTimeMs} describe the consecutive refusals in {@code leaderEpoch}. */
+    public record Refusal(
+            BatchIdentity batch, int leaderEpoch, int attemptCount, long firstTimeMs, LongSupplier responseTimeMs) {
+        boolean isOlderThan(long ageMs, AppendOrigin next) {
+            return responseTimeMs.getAsLong() <= next.arrivalTimeMs() - ageMs;
+        }
+    }
+
+    private record Key(PartitionId partitionId, long producerId) {}
+
+    /** In the order of their last attempts. */
+    private final SequencedMap<Key, Refusal> refusals = new LinkedHashMap<>();
+
+    /** Records a retriable error, unless an earlier batch is still to be retried. */
+    public void recordRefusal(PartitionId partitionId, BatchIdentity batch, int leaderEpoch, AppendOrigin origin) {
+        Key key = new Key(partitionId, batch.producerId());
+        Refusal previous = refusals.get(key);
+        if (previous != null && precedes(previous, batch, origin)) {
+            return;
+        }
+        Refusal attempts = findAttempts(partitionId, batch, leaderEpoch);
+        refusals.remove(key);
+        while (!refusals.isEmpty() && refusals.firstEntry().getValue().isOlderThan(RETRY_TIMEOUT_MS, origin)) {
+            refusals.pollFirstEntry();
+        }
+        // Evicting a batch that is still retried would let none reach the required count, so the newest is left out.
+        if (refusals.size() < MAX_REFUSAL_COUNT) {
+            int attemptCount = attempts == null ? 1 : attempts.attemptCount + 1;
+            long firstTimeMs = attempts == null ? origin.arrivalTimeMs() : attempts.firstTimeMs;
+            refusals.put(key, new Refusal(batch, leaderEpoch, attemptCount, firstTimeMs, origin.responseTimeMs()));
+        }
+    }
+
+    /** Records a batch that failed its checksum. It may precede any batch of the partition, whatever its header says. */
+    public void recordCorruptBatch(PartitionId partitionId, BatchIdentity batch, AppendOrigin origin) {
+        refusals.entrySet()
+                .removeIf(entry -> entry.getKey().partitionId.equals(partitionId)
+                        && entry.getValue().batch.isIdempotent());
+        if (!batch.isIdempotent()) {
+            recordRefusal(partitionId, batch, NO_EPOCH, origin);
+        }
+    }
+
+    /** Records that the batch was appended or is a duplicate. */
+    public void recordAcceptance(PartitionId partitionId, BatchIdentity batch) {
+        if (!refusals.isEmpty()) {
+            refusals.remove(new Key(partitionId, batch.producerId()));
+        }
+    }
+
+    /**
+     * Returns whether a batch without a producer ID would overtake the retry of a refused one. That ends with the retry,
+     * or with the first request that the client can have sent after it saw the refusal.
+     */
+    public boolean overtakesRetry(PartitionId partitionId, BatchIdentity batch, AppendOrigin origin) {
+        if (batch.isIdempotent() || refusals.isEmpty()) {
+            return false;
+        }
+        Refusal refusal = refusals.get(new Key(partitionId, batch.producerId()));
+        return refusal != null && precedes(refusal, batch, origin);
+    }
+
+    /** Returns the refusals of this batch in {@code leaderEpoch} with no earlier batch in between, or null if none. */
+    public @Nullable Refusal findAttempts(PartitionId partitionId, BatchIdentity batch, int leaderEpoch) {
+        Refusal refusal = refusals.get(new Key(partitionId, batch.producerId()));
+        return refusal != null
+                        && refusal.leaderEpoch == leaderEpoch
+                        && refusal.batch.compareSequence(batch.producerEpoch(), batch.baseSequence()) == 0
+                ? refusal
+                : null;
+    }
+
+    private static boolean precedes(Refusal refusal, BatchIdentity batch, AppendOrigin origin) {
+        return batch.isIdempotent()
+                ? refusal.batch.producerEpoch() == batch.producerEpoch()
+                        && refusal.batch.compareSequence(batch.producerEpoch(), batch.baseSequence()) < 0
+                        && !refusal.isOlderThan(RETRY_TIMEOUT_MS, origin)
+                : !refusal.batch.equals(batch) && !refusal.isOlderThan(TRANSIT_TIME_MS, origin);
+    }
+}

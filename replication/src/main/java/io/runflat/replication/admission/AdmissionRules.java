@@ -1,0 +1,189 @@
+package io.runflat.replication.admission;
+
+import static io.runflat.replication.admission.Decision.NO_TIMESTAMP;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory.Refusal;
+import io.runflat.replication.admission.Decision.Append;
+import io.runflat.replication.admission.Decision.Duplicate;
+import io.runflat.replication.admission.Decision.Reject;
+import io.runflat.replication.admission.Decision.Wait;
+import io.runflat.replication.leader.Leader;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.Ticker;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ProducerHistory;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a batch is appended, is a duplicate, waits or is rejected. Changes neither the log nor any history. */
+public final class AdmissionRules {
+    /** The second attempt would suffice, but librdkafka's threads can send a batch ahead of a retry when a leader changes. */
+    public static final int REQUIRED_ATTEMPT_COUNT = 3;
+
+    /** Lets a deposed leader learn of its successor, which may have acknowledged the missing batches. */
+    public static final long SEQUENCE_ERROR_DELAY_MS = 2_000;
+
+    /** Outlasts a handover. */
+    private static final long SHORT_WAIT_MS = Leader.DRAIN_TIMEOUT_MS + 2 * Ticker.INTERVAL_MS;
+
+    /** For waits that a rejection cannot replace. Below the clients' request timeouts. */
+    private static final long LONG_WAIT_MS = 20_000;
+
+    /** Later in an epoch, a sequence gap is not caused by the election. */
+    private static final long ELECTION_PERIOD_MS = 500;
+
+    /** The Java producer's retry backoff, which a rejection would cost. */
+    private static final long PREDECESSOR_WAIT_MS = 100;
+
+    private static final Reject NOT_LEADER = new Reject(PartitionError.NOT_LEADER_OR_FOLLOWER);
+
+    private final ReplicaState replica;
+    private final PartitionLog log;
+    private final BooleanSupplier isLeadershipExpected;
+    private final Runnable resumeLater;
+
+    /** {@code resumeLater} has the held batches decided again in a later task. */
+    AdmissionRules(ReplicaState replica, BooleanSupplier isLeadershipExpected, Runnable resumeLater) {
+        this.replica = replica;
+        this.log = replica.getLog();
+        this.isLeadershipExpected = isLeadershipExpected;
+        this.resumeLater = resumeLater;
+    }
+
+    Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
+        if (batch.overtakesRetry()) {
+            CodeProbes.recordHit("replication.pipelined_batch_refused");
+            return leader == null ? NOT_LEADER : new Reject(PartitionError.EARLIER_BATCH_REFUSED);
+        }
+        if (leader == null) {
+            return isLeadershipExpected.getAsBoolean() && canWait(batch, SHORT_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
+        }
+        long classification = log.getProducerHistory().classifyBatch(batch.source, batch.index);
+        if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
+            return decideRepeatedSequence(batch, classification, leader, earlier);
+        }
+        if (classification == ProducerHistory.OVERLAPPING_SEQUENCE) {
+            return rejectConflict();
+        }
+        if (classification == ProducerHistory.STALE_PRODUCER_EPOCH) {
+            return new Reject(PartitionError.INVALID_PRODUCER_EPOCH);
+        }
+        if (!leader.hasEnoughReplicas()) {
+            return new Reject(PartitionError.NOT_ENOUGH_REPLICAS);
+        }
+        Decision gapDecision =
+                classification == ProducerHistory.NEXT_IN_SEQUENCE ? null : checkGap(batch, classification, leader);
+        return gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
+    }
+
+    private Decision decideNewBatch(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
+        if (!batch.identity.isIdempotent()) {
+            if (leader.isDraining()) {
+                return canWait(batch, LONG_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
+            }
+        } else if (!log.getProducerHistory().containsProducer(batch.identity.producerId())
+                && !replica.getStore().hasProducerCapacity()) {
+            CodeProbes.recordHit("replication.new_producer_refused");
+            return new Reject(PartitionError.TOO_MANY_PRODUCERS);
+        }
+        if (!earlier.containsReason(Wait.MEMORY)
+                && replica.getStore().hasCapacity(batch.length)
+                && !log.exceedsUncommittedLimit(batch.length)) {
+            return new Append(leader);
+        }
+        // A client without sequences may retry in any order, so a slow disk delays its batches and does not reject them.
+        DirectoryHealth health = replica.getDirectory().getHealth();
+        boolean mustKeepOrder = batch.origin != null
+                && !batch.identity.isIdempotent()
+                && (health == DirectoryHealth.HEALTHY || health == DirectoryHealth.DEGRADED);
+        if (canWait(batch, mustKeepOrder ? LONG_WAIT_MS : SHORT_WAIT_MS)) {
+            return Wait.MEMORY;
+        }
+        CodeProbes.recordHit("replication.held_appends_refused");
+        return new Reject(PartitionError.STORAGE_ERROR);
+    }
+
+    /** The log has these sequences. Only a batch with the same content is a retry. */
+    private Decision decideRepeatedSequence(
+            IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
+        boolean isRemembered = classification >= 0;
+        boolean hasSameChecksum = isRemembered && log.getProducerHistory().hasSameChecksum(batch.source, batch.index);
+        if (hasSameChecksum && !replica.getTopic().config().logAppendTime()) {
+            CodeProbes.recordHit("replication.duplicate_batch");
+            return new Duplicate(leader, classification, NO_TIMESTAMP);
+        }
+        StoredBatchSearch search = batch.search;
+        if (search == null || search.leaderEpoch != leader.getEpoch()) {
+            long knownOffset = isRemembered ? classification : StoredBatchSearch.UNKNOWN_OFFSET;
+            search = new StoredBatchSearch(log, batch, knownOffset, leader.getEpoch());
+            batch.search = search;
+        }
+        // One search at a time bounds the partition's reads.
+        StoredBatchSearch.Status status =
+                earlier.containsReason(Wait.STORED_BATCH) ? StoredBatchSearch.Status.READING : search.resumeSearch();
+        return switch (status) {
+            case YIELDED, READING -> {
+                if (status == StoredBatchSearch.Status.YIELDED) {
+                    resumeLater.run();
+                }
+                yield canWait(batch, LONG_WAIT_MS) ? Wait.STORED_BATCH : new Reject(PartitionError.REQUEST_TIMED_OUT);
+            }
+            case FAILED -> new Reject(PartitionError.REQUEST_TIMED_OUT);
+            case NOT_FOUND -> hasSameChecksum ? new Duplicate(leader, classification, NO_TIMESTAMP) : rejectConflict();
+            case OTHER_CONTENT -> rejectConflict();
+            case SAME_CONTENT -> {
+                CodeProbes.recordHit(isRemembered ? "replication.duplicate_read" : "replication.old_duplicate_batch");
+                yield new Duplicate(leader, search.getBaseOffset(), search.getLogAppendTimeMs());
+            }
+        };
+    }
+
+    private static Decision rejectConflict() {
+        CodeProbes.recordHit("replication.sequence_conflict");
+        return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /**
+     * Returns null if a batch that is not next in sequence may be appended. The oldest batch of an unknown producer may:
+     * the producer has expired, or the topic was recreated.
+     *
+     * <p>While an earlier batch is unacknowledged, only a retriable error is safe. After a sequence error, librdkafka
+     * renumbers its unacknowledged batches of all partitions, which duplicates those that were appended. After a success,
+     * it reports all earlier batches as delivered.
+     */
+    private @Nullable Decision checkGap(IncomingBatch batch, long classification, Leader leader) {
+        boolean isUnknownProducer = classification == ProducerHistory.UNKNOWN_PRODUCER;
+        // The previous leader may still be refusing the predecessor. The Java producer needs the response to one retry
+        // before it sends the next, so the wait is shorter once it delays such a response.
+        if (!isUnknownProducer
+                && batch.arrivalTimeMs < leader.getStartTimeMs() + ELECTION_PERIOD_MS
+                && canWait(batch, batch.delaysResponse ? Ticker.INTERVAL_MS : PREDECESSOR_WAIT_MS)) {
+            return Wait.PREDECESSOR;
+        }
+        AppendOrigin origin = batch.origin;
+        Refusal attempts =
+                origin == null ? null : origin.refusals().findAttempts(replica.getId(), batch.identity, leader.getEpoch());
+        if (origin == null || attempts == null || attempts.attemptCount() + 1 < REQUIRED_ATTEMPT_COUNT) {
+            CodeProbes.recordHit(isUnknownProducer ? "replication.unknown_producer" : "replication.new_sequence_gap");
+            return NOT_LEADER;
+        }
+        if (isUnknownProducer) {
+            CodeProbes.recordHit("replication.unknown_producer_accepted");
+            return null;
+        }
+        if (origin.arrivalTimeMs() - attempts.firstTimeMs() < SEQUENCE_ERROR_DELAY_MS || !leader.isConfirmed()) {
+            CodeProbes.recordHit("replication.sequence_error_deferred");
+            return NOT_LEADER;
+        }
+        CodeProbes.recordHit("replication.sequence_error");
+        return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    private boolean canWait(IncomingBatch batch, long limitMs) {
+        return replica.getShard().getTimeMs() - batch.arrivalTimeMs < Math.min(limitMs, batch.timeoutMs);
+    }
+}

@@ -1,0 +1,133 @@
+package io.runflat.replication.admission;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
+import io.runflat.replication.AppendCallback;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.admission.Decision.Append;
+import io.runflat.replication.admission.Decision.Duplicate;
+import io.runflat.replication.admission.Decision.Reject;
+import io.runflat.replication.admission.Decision.Wait;
+import io.runflat.replication.leader.Leader;
+import io.runflat.replication.state.CoalescedTask;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.Ticker;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only path into a partition's log for new batches, in any role. It asks {@link AdmissionRules} about each batch, in
+ * the order of its connection, and carries out the decision. Owned by the replica's shard.
+ */
+public final class AppendAdmission {
+    private final ReplicaState replica;
+    private final Supplier<@Nullable Leader> findLeader;
+    private final AdmissionRules rules;
+    private final WaitingBatches waiting = new WaitingBatches();
+    private final Ticker.Task tickTask;
+
+    /** The batches of the running pass that it has not reached. A callback's append joins them at the end. */
+    private final ArrayDeque<IncomingBatch> undecided = new ArrayDeque<>(0);
+
+    private boolean passRunning;
+    private boolean passRequired;
+
+    public AppendAdmission(
+            ReplicaState replica, Supplier<@Nullable Leader> findLeader, BooleanSupplier isLeadershipExpected) {
+        this.replica = replica;
+        this.findLeader = findLeader;
+        CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
+        this.rules = new AdmissionRules(replica, isLeadershipExpected, resumeTask::requestRun);
+        this.tickTask = replica.getShard().getTicker().createTask(() -> {
+            decideWaitingBatches();
+            return !waiting.isEmpty();
+        });
+    }
+
+    /** See {@link io.runflat.replication.Partition#append}. */
+    public void submitBatch(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+        long nowMs = replica.getShard().getTimeMs();
+        IncomingBatch batch = new IncomingBatch(replica.getId(), source, index, length, timeoutMs, callback, nowMs);
+        if (passRunning) {
+            batch.copyBytes();
+            undecided.add(batch);
+        } else if (!admitBatch(batch)) {
+            batch.copyBytes();
+        } else if (passRequired) {
+            decideWaitingBatches();
+        }
+    }
+
+    /** Called after each event that can end a wait. */
+    public void decideWaitingBatches() {
+        passRequired = !waiting.isEmpty();
+        if (passRunning) {
+            return;
+        }
+        passRunning = true;
+        while (passRequired) {
+            passRequired = false;
+            undecided.addAll(waiting.removeAll());
+            while (!undecided.isEmpty()) {
+                admitBatch(undecided.remove());
+            }
+        }
+        passRunning = false;
+    }
+
+    /** Returns false if the batch waits. */
+    private boolean admitBatch(IncomingBatch batch) {
+        Leader leader = findLeader.get();
+        if (waiting.isBlocked(batch)) {
+            return holdBatch(batch, null);
+        }
+        switch (rules.decideBatch(batch, leader, waiting)) {
+            case Wait reason -> {
+                return holdBatch(batch, reason);
+            }
+            case Reject(PartitionError error) ->
+                batch.rejectBatch(error, leader == null ? RefusalHistory.NO_EPOCH : leader.getEpoch());
+            case Append append -> appendBatch(batch, append.leader());
+            case Duplicate duplicate -> {
+                recordAcceptance(batch, duplicate.logAppendTimeMs());
+                duplicate.leader().awaitCommit(duplicate.baseOffset(), batch.recordCount, batch.timeoutMs, batch);
+            }
+        }
+        return true;
+    }
+
+    private boolean holdBatch(IncomingBatch batch, @Nullable Wait reason) {
+        if (reason == Wait.PREDECESSOR && !passRunning) {
+            CodeProbes.recordHit("replication.early_batch_held");
+        }
+        waiting.addBatch(batch, reason);
+        tickTask.activate();
+        return false;
+    }
+
+    private void appendBatch(IncomingBatch batch, Leader leader) {
+        long logAppendTimeMs = Decision.NO_TIMESTAMP;
+        if (batch.origin != null && replica.getTopic().config().logAppendTime()) {
+            logAppendTimeMs = replica.getShard().getLoop().getClock().getWallClockMs();
+            RecordBatches.setLogAppendTime(batch.source, batch.index, logAppendTimeMs);
+        }
+        long baseOffset = leader.appendBatch(batch.source, batch.index, batch.length);
+        recordAcceptance(batch, logAppendTimeMs);
+        leader.awaitCommit(baseOffset, batch.recordCount, batch.timeoutMs, batch);
+    }
+
+    private void recordAcceptance(IncomingBatch batch, long logAppendTimeMs) {
+        batch.recordAcceptance();
+        if (logAppendTimeMs != Decision.NO_TIMESTAMP) {
+            batch.callback.setLogAppendTime(logAppendTimeMs);
+        }
+        if (waiting.containsReason(Wait.PREDECESSOR)) {
+            waiting.markOvertaken(batch);
+            passRequired = true;
+        }
+    }
+}

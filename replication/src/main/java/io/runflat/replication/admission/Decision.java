@@ -1,0 +1,28 @@
+package io.runflat.replication.admission;
+
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.leader.Leader;
+
+/** What happens to a batch now. */
+sealed interface Decision {
+    long NO_TIMESTAMP = -1;
+
+    record Append(Leader leader) implements Decision {}
+
+    /** The batch's content is in the log at {@code baseOffset}, and it succeeds when that is committed. */
+    record Duplicate(Leader leader, long baseOffset, long logAppendTimeMs) implements Decision {}
+
+    record Reject(PartitionError error) implements Decision {}
+
+    /** The batch is held and decided again later. */
+    enum Wait implements Decision {
+        /** For an election that is imminent. */
+        ELECTION,
+        /** For memory. All later batches of the partition wait too, so that small ones cannot starve a large one. */
+        MEMORY,
+        /** For the stored batch with the same sequences to be read. */
+        STORED_BATCH,
+        /** For an earlier sequence. Unlike the other reasons, this lets the connection's later batches pass. */
+        PREDECESSOR
+    }
+}

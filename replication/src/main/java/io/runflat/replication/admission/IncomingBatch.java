@@ -1,0 +1,99 @@
+package io.runflat.replication.admission;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
+import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.BatchIdentity;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
+import org.jspecify.annotations.Nullable;
+
+/** One append, from its arrival to its result. Every result passes through it and into the connection's history. */
+final class IncomingBatch implements AppendCallback {
+    final BatchIdentity identity;
+    final int length;
+    final int recordCount;
+    final int timeoutMs;
+    final AppendCallback callback;
+    final @Nullable AppendOrigin origin;
+
+    /** In the shard's time. */
+    final long arrivalTimeMs;
+
+    /** The caller's buffer, until {@link #copyBytes}. */
+    ByteBuf source;
+
+    int index;
+    @Nullable
+    StoredBatchSearch search;
+
+    /** Whether a later request of the same producer was admitted while this batch waited for its predecessor. */
+    boolean delaysResponse;
+
+    private final PartitionId partitionId;
+
+    IncomingBatch(
+            PartitionId partitionId,
+            ByteBuf source,
+            int index,
+            int length,
+            int timeoutMs,
+            AppendCallback callback,
+            long arrivalTimeMs) {
+        this.partitionId = partitionId;
+        this.source = source;
+        this.index = index;
+        this.length = length;
+        this.timeoutMs = timeoutMs;
+        this.callback = callback;
+        this.arrivalTimeMs = arrivalTimeMs;
+        this.origin = callback.getOrigin();
+        this.identity = BatchIdentity.readIdentity(source, index, length);
+        this.recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
+    }
+
+    /** Returns null for the broker's own appends. */
+    @Nullable
+    RefusalHistory getConnection() {
+        return origin == null ? null : origin.refusals();
+    }
+
+    void copyBytes() {
+        source = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));
+        index = 0;
+    }
+
+    boolean overtakesRetry() {
+        return origin != null && origin.refusals().overtakesRetry(partitionId, identity, origin);
+    }
+
+    /** Releases the bytes, while the batch waits for its commit. */
+    void recordAcceptance() {
+        source = Unpooled.EMPTY_BUFFER;
+        search = null;
+        if (origin != null) {
+            origin.refusals().recordAcceptance(partitionId, identity);
+        }
+    }
+
+    void rejectBatch(PartitionError error, int leaderEpoch) {
+        if (origin != null && error != PartitionError.INVALID_PRODUCER_EPOCH) {
+            origin.refusals().recordRefusal(partitionId, identity, leaderEpoch, origin);
+        }
+        callback.onAppendComplete(error, -1);
+    }
+
+    /** The result of an accepted batch. If it has a sequence, that is in the log and its successors may follow. */
+    @Override
+    public void onAppendComplete(PartitionError error, long baseOffset) {
+        if (error == PartitionError.NONE || identity.isIdempotent()) {
+            callback.onAppendComplete(error, baseOffset);
+        } else {
+            rejectBatch(error, RefusalHistory.NO_EPOCH);
+        }
+    }
+}
