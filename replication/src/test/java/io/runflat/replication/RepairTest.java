@@ -167,7 +167,9 @@ class RepairTest {
         TestBroker.AppendResult retry = sendRecord(second, lastOffset);
         TestBroker.AppendResult next = cluster.waitForResult(second.append(0, 1, 0, FIRST_PRODUCER_RECORD_COUNT));
 
-        assertThat(retry.baseOffset).isEqualTo(lastOffset);
+        assertThat(retry.error)
+                .as("neither acknowledged nor appended, since its content is not stored")
+                .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertThat(next.baseOffset).isEqualTo(RECORD_COUNT);
     }
 

@@ -73,7 +73,8 @@ public final class AdmissionRules {
             return new Reject(PartitionError.INVALID_PRODUCER_EPOCH);
         }
         if (!leader.hasEnoughReplicas()) {
-            return new Reject(PartitionError.NOT_ENOUGH_REPLICAS);
+            // A leader that may have been replaced sends the client to refresh its metadata.
+            return leader.isConfirmed() ? new Reject(PartitionError.NOT_ENOUGH_REPLICAS) : NOT_LEADER;
         }
         Decision gapDecision =
                 classification == ProducerHistory.NEXT_IN_SEQUENCE ? null : checkGap(batch, classification, leader);
