@@ -1,7 +1,5 @@
 package io.runflat.kafka;
 
-import io.runflat.replication.BatchIdentity;
-import io.runflat.replication.AppendOrigin;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,6 +11,8 @@ import io.runflat.groups.InMemoryPartition;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.storage.EpochHistory;

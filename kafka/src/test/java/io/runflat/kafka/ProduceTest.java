@@ -13,13 +13,13 @@ import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.runflat.kafka.record.RecordComparison;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
+import io.runflat.kafka.record.RecordComparison;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.PartitionError;
 import java.io.IOException;
@@ -343,7 +343,8 @@ class ProduceTest {
         partition.appendError = PartitionError.TOO_MANY_PRODUCERS;
 
         assertThat(produceBatch(createIdempotentBatch(0))).isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED);
-        PartitionProduceResponse result = sendProduce(createProduce(topic, createIdempotentBatch(0)), 10).getFirst();
+        PartitionProduceResponse result =
+                sendProduce(createProduce(topic, createIdempotentBatch(0)), 10).getFirst();
         assertThat(getError(result)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
         assertThat(result.errorMessage()).contains("limit of producer IDs");
     }
@@ -353,10 +354,12 @@ class ProduceTest {
     void comparesRecordsApartFromTimestampsAndCompression(String codec) {
         ByteBuf stored = Unpooled.wrappedBuffer(createBatch(codec, 40_000, 1, 2));
         byte[] rebuilt = createBatch("none", 40_000, 500, 90_000);
-        assertThat(RecordComparison.haveSameRecords(Unpooled.wrappedBuffer(rebuilt), stored)).isTrue();
+        assertThat(RecordComparison.haveSameRecords(Unpooled.wrappedBuffer(rebuilt), stored))
+                .isTrue();
 
         rebuilt[60_000] = 1;
-        assertThat(RecordComparison.haveSameRecords(Unpooled.wrappedBuffer(rebuilt), stored)).isFalse();
+        assertThat(RecordComparison.haveSameRecords(Unpooled.wrappedBuffer(rebuilt), stored))
+                .isFalse();
     }
 
     @Test

@@ -15,6 +15,7 @@ class AppendOrderTest {
 
     @Test
     void batchDoesNotOvertakeTheRetryOfARefusedOne() {
+        cluster.getBroker(1).grantLease(60_000);
         TestBroker leader = cluster.getBroker(1);
         ByteBuf first = createBatch(1);
         cluster.commitIsr(1);
@@ -42,6 +43,16 @@ class AppendOrderTest {
 
         for (int index = 0; index < results.size(); index++) {
             assertThat(cluster.waitForResult(results.get(index)).baseOffset).isEqualTo(index);
+        }
+    }
+
+    @Test
+    void unconfirmedLeaderWithTooFewReplicasSendsClientsElsewhere() {
+        cluster.isolate(1);
+
+        for (int value = 0; value < 2; value++) {
+            assertThat(cluster.waitForResult(cluster.getBroker(1).append(value)).error)
+                    .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
     }
 

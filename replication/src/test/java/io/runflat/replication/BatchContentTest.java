@@ -52,8 +52,10 @@ class BatchContentTest {
     void rebuiltRetryIsADuplicateOnlyAmongTheLastFiveBatches() {
         appendSequences(6);
 
-        assertThat(sendBatch(createBatch(5, 5).setLong(BASE_TIMESTAMP_INDEX, 77)).baseOffset).isEqualTo(5);
-        assertThat(sendBatch(createBatch(4, 4).setByte(TestBroker.BATCH_SIZE - 1, 1)).baseOffset).isEqualTo(4);
+        assertThat(sendBatch(createBatch(5, 5).setLong(BASE_TIMESTAMP_INDEX, 77)).baseOffset)
+                .isEqualTo(5);
+        assertThat(sendBatch(createBatch(4, 4).setByte(TestBroker.BATCH_SIZE - 1, 1)).baseOffset)
+                .isEqualTo(4);
         assertThat(sendBatch(createBatch(0, 0).setLong(BASE_TIMESTAMP_INDEX, 77)).error)
                 .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
@@ -95,7 +97,8 @@ class BatchContentTest {
 
         assertThat(timestamps).doesNotHaveDuplicates().isSorted();
         for (int sequence = 0; sequence < 7; sequence++) {
-            assertThat(sendBatch(createBatch(sequence, sequence)).logAppendTimeMs).isEqualTo(timestamps.get(sequence));
+            assertThat(sendBatch(createBatch(sequence, sequence)).logAppendTimeMs)
+                    .isEqualTo(timestamps.get(sequence));
         }
     }
 

@@ -56,6 +56,7 @@ class CommitRuleTest {
 
     @Test
     void freezesHighWatermarkWhileIsrIsBelowMinimum() {
+        cluster.getBroker(1).grantLease(60_000);
         cluster.getBroker(2).setDiskStalled(true);
         cluster.getBroker(3).setDiskStalled(true);
         AppendResult result = leader.append(7);
@@ -71,6 +72,7 @@ class CommitRuleTest {
 
     @Test
     void refusesWritesWithinTwoSecondsWhenBothFollowersAreSilent() {
+        cluster.getBroker(1).grantLease(60_000);
         cluster.isolate(1);
         AppendResult result = leader.append(7);
         cluster.scheduler.runForMs(2_000);

@@ -141,6 +141,7 @@ class IdempotenceTest {
 
     @Test
     void secondBatchOfNewProducerIsNotAcceptedWhileTheFirstIsRefused() {
+        cluster.getBroker(1).grantLease(60_000);
         for (int attempt = 0; attempt < 3; attempt++) {
             cluster.commitIsr(1);
             assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS);
@@ -252,6 +253,7 @@ class IdempotenceTest {
 
     @Test
     void gapIsSequenceErrorOnceTheRefusedBatchIsAbandoned() {
+        cluster.getBroker(1).grantLease(60_000);
         sendAndWait(0, 0);
         cluster.commitIsr(1);
         assertThat(sendAndWait(0, 1).error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS);

@@ -1,6 +1,5 @@
 package io.runflat.replication;
 
-import java.util.HashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
@@ -24,6 +23,7 @@ import io.runflat.testkit.file.SimulatedFileSystem;
 import io.runflat.testkit.network.SimulatedNetwork;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

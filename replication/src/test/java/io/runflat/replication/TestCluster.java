@@ -157,8 +157,7 @@ final class TestCluster implements ControllerChannel {
                 leader == PartitionInfo.NO_BROKER,
                 forcedElectionEpoch,
                 List.of());
-        TopicInfo topic =
-                new TopicInfo(topicId, "events", topicConfig, Collections.nCopies(partitionCount, partition));
+        TopicInfo topic = new TopicInfo(topicId, "events", topicConfig, Collections.nCopies(partitionCount, partition));
         return new ClusterImage(
                 1,
                 version,

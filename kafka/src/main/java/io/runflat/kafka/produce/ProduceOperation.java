@@ -1,15 +1,15 @@
 package io.runflat.kafka.produce;
 
-import io.runflat.kafka.protocol.Partitions;
-import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
-import io.runflat.replication.AppendOrigin;
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.LeaderHint;
+import io.runflat.kafka.protocol.Partitions;
+import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shards;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ProduceRequestData;

@@ -69,7 +69,8 @@ final class ProducePipeline {
                     }
                     operation.setError(response, null, new ApiError(reference.getMissingError(topic)));
                 } else {
-                    UnresolvedRefusals.Refusal earlier = unknownPartitions.removeRefusal(reference, partitionId.index());
+                    UnresolvedRefusals.Refusal earlier =
+                            unknownPartitions.removeRefusal(reference, partitionId.index());
                     appends.get(partitionId.getShardIndex(queues.size()))
                             .addBatch(partitionId, topic.config(), batch, response, earlier);
                 }

@@ -1,18 +1,18 @@
 package io.runflat.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.kafka.record.RecordComparison;
-import io.runflat.replication.RefusalHistory;
-import io.runflat.replication.AppendOrigin;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
+import io.runflat.kafka.record.RecordComparison;
 import io.runflat.kafka.record.RecordReader;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -54,7 +54,12 @@ final class ShardAppend {
     }
 
     /** {@code earlierRefusal} is from the time before the partition existed. */
-    void addBatch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response, UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
+    void addBatch(
+            PartitionId partitionId,
+            TopicConfig config,
+            BatchRange range,
+            PartitionProduceResponse response,
+            UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
         batchBytes += range.length();
         batches.add(new Batch(partitionId, config, range, response, earlierRefusal));
     }
@@ -119,7 +124,12 @@ final class ShardAppend {
         private ApiError validationError = ApiError.NONE;
         private @Nullable Partition partition;
 
-        Batch(PartitionId partitionId, TopicConfig config, BatchRange range, PartitionProduceResponse response, UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
+        Batch(
+                PartitionId partitionId,
+                TopicConfig config,
+                BatchRange range,
+                PartitionProduceResponse response,
+                UnresolvedRefusals.@Nullable Refusal earlierRefusal) {
             this.partitionId = partitionId;
             this.config = config;
             this.range = range;

@@ -1,7 +1,7 @@
 package io.runflat.kafka.produce;
 
-import io.runflat.replication.RefusalHistory;
 import io.runflat.common.CodeProbes;
+import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shard;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;

@@ -1,13 +1,13 @@
 package io.runflat.kafka.record;
 
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.SnappyError;

@@ -96,7 +96,8 @@ public final class AdmissionRules {
                 && !log.exceedsUncommittedLimit(batch.length)) {
             return new Append(leader);
         }
-        // A client without sequences may retry in any order, so a slow disk delays its batches and does not reject them.
+        // A client without sequences may retry in any order, so a slow disk delays its batches and does not reject
+        // them.
         DirectoryHealth health = replica.getDirectory().getHealth();
         boolean mustKeepOrder = batch.origin != null
                 && !batch.identity.isIdempotent()
@@ -166,8 +167,9 @@ public final class AdmissionRules {
             return Wait.PREDECESSOR;
         }
         AppendOrigin origin = batch.origin;
-        Refusal attempts =
-                origin == null ? null : origin.refusals().findAttempts(replica.getId(), batch.identity, leader.getEpoch());
+        Refusal attempts = origin == null
+                ? null
+                : origin.refusals().findAttempts(replica.getId(), batch.identity, leader.getEpoch());
         if (origin == null || attempts == null || attempts.attemptCount() + 1 < REQUIRED_ATTEMPT_COUNT) {
             CodeProbes.recordHit(isUnknownProducer ? "replication.unknown_producer" : "replication.new_sequence_gap");
             return NOT_LEADER;

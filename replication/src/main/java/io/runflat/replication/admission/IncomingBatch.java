@@ -28,6 +28,7 @@ final class IncomingBatch implements AppendCallback {
     ByteBuf source;
 
     int index;
+
     @Nullable
     StoredBatchSearch search;
 

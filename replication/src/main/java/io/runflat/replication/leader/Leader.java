@@ -241,7 +241,10 @@ public final class Leader {
         enoughReplicas = isrPolicy.hasEnoughReplicas();
         if (!enoughReplicas && !pendingAppends.isEmpty()) {
             CodeProbes.recordHit("replication.not_enough_replicas_after_append");
-            pendingAppends.failAll(isConfirmed() ? PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND : PartitionError.NOT_LEADER_OR_FOLLOWER);
+            pendingAppends.failAll(
+                    isConfirmed()
+                            ? PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND
+                            : PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
         pendingAppends.failExpired(nowMs);
         pendingLogStarts.completeDurable(replicaSet);

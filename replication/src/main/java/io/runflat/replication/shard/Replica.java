@@ -1,6 +1,5 @@
 package io.runflat.replication.shard;
 
-import io.runflat.replication.admission.AppendAdmission;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.PartitionId;
@@ -10,6 +9,7 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.admission.AppendAdmission;
 import io.runflat.replication.follower.Follower;
 import io.runflat.replication.follower.LeaderSessions;
 import io.runflat.replication.leader.FollowerSessions;

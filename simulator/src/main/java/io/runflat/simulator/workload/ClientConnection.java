@@ -1,12 +1,12 @@
 package io.runflat.simulator.workload;
 
-import io.runflat.replication.RefusalHistory;
-import io.runflat.replication.AppendOrigin;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.simulator.cluster.SimulatedBroker;
