@@ -6,7 +6,10 @@ import io.runflat.simulator.check.ConvergenceChecker;
 import io.runflat.simulator.check.DiskChecker;
 import io.runflat.simulator.check.HistoryChecker;
 import io.runflat.simulator.check.MetadataChecker;
+import io.runflat.simulator.check.MinInsyncChecker;
 import io.runflat.simulator.check.ReplicaChecker;
+import io.runflat.simulator.client.ClientPolicy;
+import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
@@ -15,15 +18,16 @@ import io.runflat.simulator.cluster.SimulationConfig;
 import io.runflat.simulator.fault.FaultInjector;
 import io.runflat.simulator.workload.AdminClient;
 import io.runflat.simulator.workload.ConsumerClient;
-import io.runflat.simulator.workload.LibrdkafkaProducer;
-import io.runflat.simulator.workload.OffsetClient;
+import io.runflat.simulator.workload.GroupClient;
 import io.runflat.simulator.workload.ProducerClient;
+import io.runflat.simulator.workload.ReplicaReader;
 import io.runflat.simulator.workload.SimulatedClient;
 import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +54,7 @@ public final class ClusterSimulator {
 
     private final SimulationScheduler scheduler;
     private final SimulatedCluster cluster;
-    private final HistoryChecker history = new HistoryChecker();
+    private final HistoryChecker history;
     private final ConvergenceChecker convergence;
     private final FaultInjector faults;
     private final List<SimulatedClient> clients = new ArrayList<>();
@@ -60,6 +64,7 @@ public final class ClusterSimulator {
         SimulationConfig config = SimulationConfig.drawConfig(scheduler.createRandom(), scenario);
         LOG.info("{}", config);
         this.cluster = new SimulatedCluster(scheduler, config);
+        this.history = new HistoryChecker(scheduler::getNowMs, config.retentionMs());
         this.convergence = new ConvergenceChecker(cluster, history);
         List<String> topicNames = IntStream.range(0, config.topicCount())
                 .mapToObj(index -> "topic" + index)
@@ -69,8 +74,8 @@ public final class ClusterSimulator {
         clients.add(admin);
         topicNames.forEach(this::addTopicClients);
         if (config.groupsEnabled()) {
-            clients.add(new OffsetClient(cluster, "group0"));
-            clients.add(new OffsetClient(cluster, "group1"));
+            clients.add(new GroupClient(cluster, "group0"));
+            clients.add(new GroupClient(cluster, "group1"));
         }
         attachCheckers();
     }
@@ -102,20 +107,36 @@ public final class ClusterSimulator {
     }
 
     private void addTopicClients(String topicName) {
-        clients.add(new LibrdkafkaProducer(cluster, history, topicName));
+        RandomGenerator random = scheduler.createRandom();
+        List<ClientPolicy> policies = List.of(ClientPolicy.values());
+        boolean restartsSequences = cluster.getConfig().scenario() == Scenario.SEQUENCE_RESTARTS;
+        for (ClientPolicy policy : Randomness.pickElements(random, policies, 2)) {
+            clients.add(new ProducerClient(
+                    cluster, history, topicName, restartsSequences ? ClientPolicy.FRANZ_GO : policy, true));
+        }
+        // Without idempotence, the Java client is the one whose retries depend most on the broker.
+        ClientPolicy policy = random.nextBoolean() ? ClientPolicy.JAVA : Randomness.pickElement(random, policies);
+        clients.add(new ProducerClient(cluster, history, topicName, policy, false));
+        clients.add(new ConsumerClient(cluster, history, topicName, Randomness.pickElement(random, policies)));
         for (int index = 0; index < cluster.getConfig().partitionsPerTopic(); index++) {
-            clients.add(new ProducerClient(cluster, history, topicName, index, true));
-            clients.add(new ProducerClient(cluster, history, topicName, index, false));
-            clients.add(new ConsumerClient(cluster, history, topicName, index, true));
-            clients.add(new ConsumerClient(cluster, history, topicName, index, false));
+            clients.add(new ReplicaReader(cluster, history, topicName, index));
         }
     }
 
     private void attachCheckers() {
         ReplicaChecker replicaChecker = new ReplicaChecker(cluster, history);
+        cluster.addImageListener(image -> image.topics()
+                .values()
+                .forEach(topic -> history.registerTopic(
+                        topic.id(), topic.name(), topic.partitions().size())));
+        MinInsyncChecker minInsyncChecker = new MinInsyncChecker(cluster, history);
+        minInsyncChecker.sampleLeaders();
         cluster.addImageListener(new MetadataChecker(replicaChecker)::checkImage);
         for (SimulatedBroker broker : cluster.getBrokers()) {
-            broker.setReplicaListener(partition -> replicaChecker.observeReplica(broker, partition));
+            broker.setReplicaListener(partition -> {
+                replicaChecker.observeReplica(broker, partition);
+                minInsyncChecker.observeReplica(partition);
+            });
             for (SimulatedDisk disk : broker.getDisks()) {
                 broker.addNodeListener(new DiskChecker(disk));
                 disk.getFileSystem()
@@ -134,7 +155,7 @@ public final class ClusterSimulator {
         faults.endFaults();
         clients.forEach(SimulatedClient::beginFinishing);
         waitForProgress("recovery", this::findRecoveryProblems);
-        history.checkImplicitAcknowledgments();
+        history.checkCompleteHistory(cluster.getConfig().scenario() == Scenario.HANDOVERS);
 
         cluster.getBrokers().forEach(broker -> broker.shutDownGracefully(NO_RESTART_MS));
         waitForProgress(

@@ -1,13 +1,25 @@
 package io.runflat.simulator.check;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 
 /**
- * Record batches with an opaque body that carries a batch ID. The ID follows a signature, so that it can be found on a
+ * Record batches whose first record carries a batch ID. The ID follows a signature, so that it can be found on a
  * disk without knowledge of the file formats, and it occurs twice, so that one copy lies within a single block.
  */
 final class BatchEncoding {
@@ -15,41 +27,30 @@ final class BatchEncoding {
     private static final long SIGNATURE = 0xA5A5A5A5A5A5A5A5L;
     private static final int TAG_SIZE = Long.BYTES + Integer.BYTES;
     private static final int LENGTH_PREFIX_SIZE = Long.BYTES + Integer.BYTES;
+    private static final int LARGE_VALUE_SIZE = 260 << 10;
+
+    /** Both copies of the ID lie within this many bytes of the records. */
+    private static final int TAGGED_PREFIX_SIZE = 64;
 
     private BatchEncoding() {}
 
-    static byte[] encodeBatch(int batchId, BatchStream stream, int recordCount, int paddingSize, long timestampMs) {
-        byte[] bytes = new byte[RecordBatches.HEADER_SIZE + 2 * TAG_SIZE + paddingSize];
-        ByteBuf buffer = Unpooled.wrappedBuffer(bytes).clear();
-        buffer.writeLong(0) // base offset
-                .writeInt(bytes.length - LENGTH_PREFIX_SIZE)
-                .writeInt(-1) // leader epoch
-                .writeByte(RecordBatches.MAGIC)
-                .writeZero(Integer.BYTES + Short.BYTES) // checksum and attributes
-                .writeInt(recordCount - 1)
-                .writeLong(timestampMs)
-                .writeLong(timestampMs)
-                .writeLong(stream.getProducerId())
-                .writeShort(stream.isIdempotent() ? stream.getProducerEpoch() : -1)
-                .writeInt(stream.isIdempotent() ? stream.getNextSequence() : -1)
-                .writeInt(recordCount);
-        buffer.writeLong(SIGNATURE).writeInt(batchId).writeLong(SIGNATURE).writeInt(batchId);
-        for (int index = buffer.writerIndex(); index < bytes.length; index++) {
-            bytes[index] = (byte) ((batchId + index) & Byte.MAX_VALUE);
-        }
-        RecordBatches.setAttributesAndMaxTimestamp(buffer, 0, (short) 0, timestampMs);
-        return bytes;
+    static byte[] encodeBatch(ProducedBatch batch, long producerId, short producerEpoch, int baseSequence) {
+        ProducedBatch.Content content = batch.content;
+        SimpleRecord[] records = new SimpleRecord[content.recordCount()];
+        Arrays.fill(records, new SimpleRecord(content.timestampMs(), new byte[0]));
+        records[0] = new SimpleRecord(content.timestampMs(), createValue(batch));
+        byte[] bytes = Utils.toArray(
+                MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, producerEpoch, baseSequence, records)
+                        .buffer());
+        return content.large() ? compressBatch(bytes, content.timestampMs()) : bytes;
     }
 
-    /** Encodes the same content with the stream's current epoch and next sequence. */
-    static byte[] reencodeBatch(ProducedBatch batch) {
-        int paddingSize = batch.bytes.length - RecordBatches.HEADER_SIZE - 2 * TAG_SIZE;
-        long timestampMs = RecordBatches.getMaxTimestamp(Unpooled.wrappedBuffer(batch.bytes), 0);
-        return encodeBatch(batch.id, batch.stream, batch.recordCount, paddingSize, timestampMs);
-    }
-
+    /** Returns -1 if the batch at {@code index} has no ID. */
     static int getBatchId(ByteBuf buffer, int index) {
-        return buffer.getInt(index + RecordBatches.HEADER_SIZE + Long.BYTES);
+        int length = Math.min(RecordBatches.getSize(buffer, index) - RecordBatches.HEADER_SIZE, TAGGED_PREFIX_SIZE);
+        int[] batchId = {-1};
+        findBatchIds(ByteBufUtil.getBytes(buffer, index + RecordBatches.HEADER_SIZE, length), id -> batchId[0] = id);
+        return batchId[0];
     }
 
     /** Any run of eight signature bytes covers a multiple of eight, so only those indexes are probed. */
@@ -67,6 +68,48 @@ final class BatchEncoding {
                     consumer.accept(view.getInt(end));
                 }
             }
+        }
+    }
+
+    private static byte[] createValue(ProducedBatch batch) {
+        int paddedSize = 2 * TAG_SIZE + batch.content.paddingSize();
+        byte[] value = new byte[batch.content.large() ? LARGE_VALUE_SIZE : paddedSize];
+        ByteBuffer.wrap(value)
+                .putLong(SIGNATURE)
+                .putInt(batch.id)
+                .putLong(SIGNATURE)
+                .putInt(batch.id);
+        for (int index = 2 * TAG_SIZE; index < paddedSize; index++) {
+            value[index] = (byte) ((batch.id + index) & Byte.MAX_VALUE);
+        }
+        return value;
+    }
+
+    /** The tagged prefix goes into a stored block of the gzip stream, where it stays visible. */
+    private static byte[] compressBatch(byte[] bytes, long timestampMs) {
+        ByteBuf output = Unpooled.buffer().writeBytes(bytes, 0, RecordBatches.HEADER_SIZE);
+        int compressedIndex = RecordBatches.HEADER_SIZE + TAGGED_PREFIX_SIZE;
+        try (LeveledGzipStream gzip = new LeveledGzipStream(output)) {
+            gzip.writeAtLevel(Deflater.NO_COMPRESSION, bytes, RecordBatches.HEADER_SIZE, compressedIndex);
+            gzip.writeAtLevel(Deflater.BEST_SPEED, bytes, compressedIndex, bytes.length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        output.setInt(Long.BYTES, output.readableBytes() - LENGTH_PREFIX_SIZE);
+        RecordBatches.setAttributesAndMaxTimestamp(output, 0, CompressionType.GZIP.id, timestampMs);
+        return ByteBufUtil.getBytes(output);
+    }
+
+    private static final class LeveledGzipStream extends GZIPOutputStream {
+        LeveledGzipStream(ByteBuf output) throws IOException {
+            super(new ByteBufOutputStream(output), true);
+        }
+
+        void writeAtLevel(int level, byte[] bytes, int fromIndex, int toIndex) throws IOException {
+            def.setLevel(level);
+            flush(); // Applies the level before there is input.
+            write(bytes, fromIndex, toIndex - fromIndex);
+            flush();
         }
     }
 }

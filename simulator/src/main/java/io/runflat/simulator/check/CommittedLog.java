@@ -3,9 +3,12 @@ package io.runflat.simulator.check;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.common.PartitionId;
+import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Everything that any client or replica has seen committed in one partition. Nothing in it may ever change. */
 public final class CommittedLog {
@@ -16,10 +19,13 @@ public final class CommittedLog {
     private final NavigableMap<Long, ProducedBatch> producedBatchesByOffset = new TreeMap<>();
     private final NavigableMap<Integer, Long> endOffsetsByEpoch = new TreeMap<>();
     private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
+    private final LongSupplier expirationTimeMs;
     private long endOffset;
     private long permittedStartOffset;
 
-    CommittedLog(PartitionId partitionId) {
+    /** Retention may delete the batches that were created up to {@code expirationTimeMs}. */
+    CommittedLog(PartitionId partitionId, LongSupplier expirationTimeMs) {
+        this.expirationTimeMs = expirationTimeMs;
         this.partitionId = partitionId;
     }
 
@@ -32,7 +38,27 @@ public final class CommittedLog {
         permittedStartOffset = Math.max(permittedStartOffset, offset);
     }
 
+    /** Returns the leader epoch of the last batch that was read below {@code offset}. */
+    public int getEpochBefore(long offset) {
+        return Objects.requireNonNull(batchesByOffset.lowerEntry(offset))
+                .getValue()
+                .leaderEpoch();
+    }
+
+    PartitionId getPartitionId() {
+        return partitionId;
+    }
+
+    /** Ends at the first batch that is known to be younger than {@code retention.ms}. */
     long getPermittedStartOffset() {
+        long expiredMs = expirationTimeMs.getAsLong();
+        if (expiredMs >= 0) {
+            permitStartOffset(producedBatchesByOffset.tailMap(permittedStartOffset).entrySet().stream()
+                    .filter(entry -> entry.getValue().creationTimeMs > expiredMs)
+                    .mapToLong(Map.Entry::getKey)
+                    .findFirst()
+                    .orElse(endOffset));
+        }
         return permittedStartOffset;
     }
 
@@ -74,26 +100,44 @@ public final class CommittedLog {
         }
     }
 
-    /** {@code fromOffset} is a batch boundary, and {@code toOffset} is exclusive. */
-    boolean hasUnknownOffsets(long fromOffset, long toOffset) {
-        long knownCount = producedBatchesByOffset.subMap(fromOffset, toOffset).values().stream()
-                .mapToLong(batch -> batch.recordCount)
-                .sum();
-        return knownCount < toOffset - fromOffset;
+    /** {@code toOffset} is exclusive. */
+    Collection<ProducedBatch> getBatches(long fromOffset, long toOffset) {
+        return producedBatchesByOffset.subMap(fromOffset, toOffset).values();
     }
 
-    void recordFirstCommit(ProducedBatch batch, long baseOffset) {
-        Map.Entry<Long, ProducedBatch> previous = producedBatchesByOffset.lowerEntry(baseOffset + batch.recordCount);
-        if (previous != null) {
-            checkPromise(
-                    previous.getKey() + previous.getValue().recordCount <= baseOffset,
-                    "P1: %s is committed at offset %d, where it replaces %s at offset %d",
-                    batch,
-                    baseOffset,
-                    previous.getValue(),
-                    previous.getKey());
+    /** Returns whether no other batch is known at the offsets that {@code batch} would have at {@code baseOffset}. */
+    boolean mayHold(ProducedBatch batch, long baseOffset) {
+        Map.Entry<Long, ProducedBatch> previous =
+                producedBatchesByOffset.lowerEntry(baseOffset + batch.getRecordCount());
+        return previous == null || previous.getKey() + previous.getValue().getRecordCount() <= baseOffset;
+    }
+
+    /** Returns whether a batch that nobody has seen lies between the committed neighbors of {@code batch} in its stream. */
+    boolean hasUnknownOffsetsAround(ProducedBatch batch) {
+        boolean unknown = false;
+        long nextOffset = 0;
+        for (Map.Entry<Long, ProducedBatch> entry : producedBatchesByOffset.entrySet()) {
+            ProducedBatch known = entry.getValue();
+            unknown |= entry.getKey() > nextOffset;
+            nextOffset = entry.getKey() + known.getRecordCount();
+            if (known.stream.equals(batch.stream)) {
+                if (known.id > batch.id) {
+                    return unknown;
+                }
+                unknown = false;
+            }
         }
+        return unknown || endOffset > nextOffset;
+    }
+
+    void recordCommit(ProducedBatch batch, long baseOffset) {
+        checkPromise(
+                mayHold(batch, baseOffset),
+                "P1: %s is committed at offset %d, where it replaces %s",
+                batch,
+                baseOffset,
+                producedBatchesByOffset.lowerEntry(baseOffset + batch.getRecordCount()));
         producedBatchesByOffset.put(baseOffset, batch);
-        raiseEndOffset(baseOffset + batch.recordCount);
+        raiseEndOffset(baseOffset + batch.getRecordCount());
     }
 }

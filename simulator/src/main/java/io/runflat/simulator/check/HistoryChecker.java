@@ -3,22 +3,26 @@ package io.runflat.simulator.check;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TopicId;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
-import io.runflat.replication.PartitionError;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.storage.ReadStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Checks each acknowledgment and each read against all earlier ones and against the contents of the disks. */
 public final class HistoryChecker {
@@ -29,23 +33,57 @@ public final class HistoryChecker {
 
     private final List<ProducedBatch> batches = new ArrayList<>();
     private final Map<PartitionId, CommittedLog> logs = new HashMap<>();
-    private final List<ProducedBatch> implicitlyAcknowledged = new ArrayList<>();
+    private final Map<TopicPartition, List<CommittedLog>> logsByName = new HashMap<>();
+    private final Map<ProducedBatch, String> acknowledgmentsWithoutOffset = new LinkedHashMap<>();
+    private final Set<TopicId> producedTopicIds = new HashSet<>();
+    private final Set<Long> producerIds = new HashSet<>();
+    private final LongSupplier nowMs;
+    private final long retentionMs;
     private long acknowledgmentCount;
 
+    /** A negative {@code retentionMs} is unlimited. */
+    public HistoryChecker(LongSupplier nowMs, long retentionMs) {
+        this.nowMs = nowMs;
+        this.retentionMs = retentionMs;
+    }
+
     public CommittedLog getLog(PartitionId partitionId) {
-        return logs.computeIfAbsent(partitionId, CommittedLog::new);
+        return logs.computeIfAbsent(
+                partitionId,
+                _ -> new CommittedLog(partitionId, () -> retentionMs < 0 ? -1 : nowMs.getAsLong() - retentionMs));
     }
 
     public long getAcknowledgmentCount() {
         return acknowledgmentCount;
     }
 
-    public ProducedBatch createBatch(BatchStream stream, int recordCount, int paddingSize, long timestampMs) {
-        byte[] bytes = BatchEncoding.encodeBatch(batches.size(), stream, recordCount, paddingSize, timestampMs);
-        ProducedBatch batch = new ProducedBatch(batches.size(), stream, recordCount, bytes);
-        stream.addRecords(recordCount);
-        batches.add(batch);
-        return batch;
+    /** Called for each topic before any broker knows it. Repeated calls have no effect. */
+    public void registerTopic(TopicId topicId, String name, int partitionCount) {
+        if (!name.equals(TopicInfo.OFFSETS_TOPIC_NAME) && producedTopicIds.add(topicId)) {
+            for (int index = 0; index < partitionCount; index++) {
+                getLogsByName(name, index).add(getLog(new PartitionId(topicId, index)));
+            }
+        }
+    }
+
+    public boolean isTopicRecreated(String name) {
+        return getLogsByName(name, 0).size() > 1;
+    }
+
+    public void recordProducerId(long producerId) {
+        checkPromise(producerIds.add(producerId), "P3: producer ID %d was given out twice", producerId);
+    }
+
+    public BatchStream createStream(String topicName, int partitionIndex, String producerName) {
+        return new BatchStream(getLogsByName(topicName, partitionIndex), producerName + "-" + partitionIndex);
+    }
+
+    /** A {@code large} batch is compressed, and too large to be validated on an event loop. */
+    public ProducedBatch createBatch(
+            BatchStream stream, int recordCount, int paddingSize, long timestampMs, boolean large) {
+        var content = new ProducedBatch.Content(recordCount, paddingSize, timestampMs, large);
+        batches.add(new ProducedBatch(batches.size(), stream, content, nowMs.getAsLong()));
+        return batches.getLast();
     }
 
     public void recordDurableBlock(int brokerId, byte[] block) {
@@ -56,57 +94,44 @@ public final class HistoryChecker {
         });
     }
 
-    /** Called at the instant at which the broker completes an append. */
-    public void recordAppendResult(ProducedBatch batch, PartitionError error, long baseOffset) {
+    /** Called for each partition of each Produce response. */
+    public void recordProduceResult(ProducedBatch batch, Errors error, long baseOffset) {
         switch (error) {
-            case NONE -> {
-                acknowledgmentCount++;
-                recordCommit(batch, baseOffset);
-            }
-            case NOT_ENOUGH_REPLICAS, STORAGE_ERROR -> {
-                // An idempotent batch has other attempts, which may succeed.
-                batch.refused = !batch.stream.isIdempotent();
-                checkNotRefusedAndCommitted(batch);
+            case NONE -> recordAcknowledgment(batch, baseOffset);
+            case DUPLICATE_SEQUENCE_NUMBER -> recordAcknowledgmentWithoutOffset(batch, error.name());
+            case NOT_ENOUGH_REPLICAS, KAFKA_STORAGE_ERROR -> {
+                batch.refusalCount++;
+                checkCommitCount(batch);
             }
             default -> {}
         }
     }
 
-    /** Called when a client reports {@code batch} as delivered because a later one has succeeded. */
-    public void recordImplicitAcknowledgment(ProducedBatch batch) {
-        implicitlyAcknowledged.add(batch);
+    /** Called when a client reports {@code batch} as delivered because of {@code cause}. */
+    public void recordAcknowledgmentWithoutOffset(ProducedBatch batch, String cause) {
+        checkMayBeCommitted(batch, cause);
+        acknowledgmentsWithoutOffset.put(batch, cause);
     }
 
-    /**
-     * Called after the final reads, since only a read shows the offset of such a batch. One whose possible offsets were
-     * deleted unread cannot be checked.
-     */
-    public void checkImplicitAcknowledgments() {
-        for (ProducedBatch batch : implicitlyAcknowledged) {
-            if (batch.committedOffset == ProducedBatch.NOT_COMMITTED) {
-                checkPromise(
-                        batch.stream.hasUnknownOffsetsAround(batch.id, getLog(batch.stream.getPartitionId())),
-                        "P1: %s was acknowledged by the success of a later batch but is not committed",
-                        batch);
-                CodeProbes.recordHit("client.implicit_acknowledgment_unchecked");
-            }
+    /** Called after the final reads, which have shown the offset of each batch that was not deleted unread. */
+    public void checkCompleteHistory(boolean retriesKeepOrder) {
+        acknowledgmentsWithoutOffset.forEach(HistoryChecker::checkMayBeCommitted);
+        OrderChecker.checkOrder(batches, retriesKeepOrder);
+    }
+
+    /** Called for a sequence error that makes a producer renumber or fail its batches. */
+    public void checkSequenceErrorIsJustified(ProducedBatch batch, Errors error) {
+        checkPromise(batch.stream.maySkipSequences(), "P3: %s is in sequence but got %s", batch, error);
+    }
+
+    /** Checks the records of a Fetch response for {@code offset}, and returns the next offset to fetch. */
+    public long checkFetchedBatches(PartitionId partitionId, ByteBuf source, long offset, long highWatermark) {
+        long nextOffset = offset;
+        for (int index = 0; index < source.writerIndex(); index += RecordBatches.getSize(source, index)) {
+            checkBatch(partitionId, source, index, source.writerIndex(), nextOffset, index == 0, highWatermark);
+            nextOffset = RecordBatches.getEndOffset(source, index);
         }
-    }
-
-    /** Counts the brokers on whose disks the batch has been, whatever happened to those disks later. */
-    public void checkDurableCopies(ProducedBatch batch, int copyCount) {
-        checkPromise(
-                batch.durableBrokerIds.cardinality() >= copyCount,
-                "P6: %s is committed but durable only on brokers %s, not on %d",
-                batch,
-                batch.durableBrokerIds,
-                copyCount);
-    }
-
-    /** Called if a producer's oldest unacknowledged batch does not fit the producer state of a leader. */
-    public void checkLeaderIsDeposed(ProducedBatch batch, String mismatch, int leaderEpoch) {
-        int lastEpoch = getLog(batch.stream.getPartitionId()).getLastEpoch();
-        checkPromise(leaderEpoch < lastEpoch, "P3: %s is in sequence but %s in epoch %d", batch, mismatch, leaderEpoch);
+        return nextOffset;
     }
 
     /** Reads once from {@code offset}, checks the result, and returns the next offset to read. */
@@ -114,13 +139,14 @@ public final class HistoryChecker {
         long[] nextOffset = {offset};
         ReadStatus status = partition.read(offset, maxBytes, true, (source, index, length, _) -> {
             for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
-                checkPromise(
-                        RecordBatches.isValid(source, next, index + length),
-                        "P2: a read of %s returned a corrupt batch at offset %d",
+                checkBatch(
                         partition.getId(),
-                        nextOffset[0]);
-                checkContiguity(partition, source, next, nextOffset[0], nextOffset[0] == offset);
-                recordRead(partition, source, next);
+                        source,
+                        next,
+                        index + length,
+                        nextOffset[0],
+                        nextOffset[0] == offset,
+                        partition.getHighWatermark());
                 nextOffset[0] = RecordBatches.getEndOffset(source, next);
             }
         });
@@ -165,70 +191,125 @@ public final class HistoryChecker {
         });
     }
 
-    private static void checkContiguity(Partition partition, ByteBuf source, int index, long offset, boolean first) {
+    private List<CommittedLog> getLogsByName(String topicName, int partitionIndex) {
+        return logsByName.computeIfAbsent(new TopicPartition(topicName, partitionIndex), _ -> new ArrayList<>());
+    }
+
+    /** The batch at {@code index} must start at {@code offset}, or contain it if it is the {@code first} of a read. */
+    private void checkBatch(
+            PartitionId partitionId,
+            ByteBuf source,
+            int index,
+            int endIndex,
+            long offset,
+            boolean first,
+            long highWatermark) {
+        checkPromise(
+                RecordBatches.isValid(source, index, endIndex),
+                "P2: a read of %s returned a corrupt batch at offset %d",
+                partitionId,
+                offset);
         long baseOffset = RecordBatches.getBaseOffset(source, index);
         long endOffset = RecordBatches.getEndOffset(source, index);
         checkPromise(
                 (first ? baseOffset <= offset && offset < endOffset : baseOffset == offset)
-                        && endOffset <= partition.getHighWatermark(),
+                        && endOffset <= highWatermark,
                 "P2: a read of %s returned offsets [%d, %d) for offset %d with high watermark %d",
-                partition.getId(),
+                partitionId,
                 baseOffset,
                 endOffset,
                 offset,
-                partition.getHighWatermark());
-    }
-
-    private void recordRead(Partition partition, ByteBuf source, int index) {
-        long baseOffset = RecordBatches.getBaseOffset(source, index);
+                highWatermark);
+        CommittedLog log = getLog(partitionId);
         int size = RecordBatches.getSize(source, index);
-        if (!partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            ProducedBatch batch = batches.get(BatchEncoding.getBatchId(source, index));
+        if (producedTopicIds.contains(partitionId.topicId())) {
+            int batchId = BatchEncoding.getBatchId(source, index);
             ByteBuffer content = source.nioBuffer(index + CONTENT_INDEX, size - CONTENT_INDEX);
             checkPromise(
-                    batch.stream.getPartitionId().equals(partition.getId())
-                            && batch.encodings.stream()
+                    batchId >= 0
+                            && batches.get(batchId).stream.logs.contains(log)
+                            && batches.get(batchId).encodings.stream()
                                     .anyMatch(bytes -> ByteBuffer.wrap(bytes)
                                             .position(CONTENT_INDEX)
                                             .equals(content)),
-                    "P2: offset %d of %s does not hold what was sent as %s",
+                    "P2: offset %d of %s does not hold what was sent as batch %d",
                     baseOffset,
-                    partition.getId(),
-                    batch);
-            recordCommit(batch, baseOffset);
+                    partitionId,
+                    batchId);
+            recordCommit(batches.get(batchId), log, baseOffset);
         }
         CRC32C contentHash = new CRC32C();
         contentHash.update(source.nioBuffer(index, size));
-        getLog(partition.getId())
-                .recordRead(
-                        baseOffset,
-                        RecordBatches.getEndOffset(source, index),
-                        RecordBatches.getLeaderEpoch(source, index),
-                        (int) contentHash.getValue());
+        log.recordRead(
+                baseOffset, endOffset, RecordBatches.getLeaderEpoch(source, index), (int) contentHash.getValue());
     }
 
-    private void recordCommit(ProducedBatch batch, long baseOffset) {
-        if (batch.committedOffset != ProducedBatch.NOT_COMMITTED) {
-            checkPromise(
-                    batch.committedOffset == baseOffset,
-                    "P3: %s is committed at offsets %d and %d",
-                    batch,
-                    batch.committedOffset,
-                    baseOffset);
+    /** Produce requests below version 13 name no topic ID, so any topic that has had the name can hold the batch. */
+    private void recordAcknowledgment(ProducedBatch batch, long baseOffset) {
+        acknowledgmentCount++;
+        if (batch.commits.stream().anyMatch(commit -> commit.offset() == baseOffset)) {
             return;
         }
-        batch.committedOffset = baseOffset;
-        checkDurableCopies(batch, MIN_DURABLE_COPIES);
-        checkNotRefusedAndCommitted(batch);
-        getLog(batch.stream.getPartitionId()).recordFirstCommit(batch, baseOffset);
-        batch.stream.recordCommit(batch.id, baseOffset);
+        List<CommittedLog> candidates = batch.stream.logs.stream()
+                .filter(log -> baseOffset >= 0 && log.mayHold(batch, baseOffset))
+                .toList();
+        checkPromise(
+                !candidates.isEmpty(),
+                "P1: %s was acknowledged at offset %d, which holds another batch",
+                batch,
+                baseOffset);
+        if (candidates.size() == 1) {
+            recordCommit(batch, candidates.getFirst(), baseOffset);
+        }
     }
 
-    private static void checkNotRefusedAndCommitted(ProducedBatch batch) {
+    private static void recordCommit(ProducedBatch batch, CommittedLog log, long baseOffset) {
+        var commit = new ProducedBatch.Commit(log.getPartitionId(), baseOffset);
+        if (batch.commits.contains(commit)) {
+            return;
+        }
+        batch.commits.add(commit);
+        checkDurableCopies(batch, MIN_DURABLE_COPIES);
+        // A batch that its producer has renumbered is a new one to the broker.
         checkPromise(
-                !batch.refused || batch.committedOffset == ProducedBatch.NOT_COMMITTED,
-                "P5: %s was refused as not appended but is committed at offset %d",
+                !batch.stream.isIdempotent()
+                        || batch.commits.stream()
+                                        .filter(other -> other.partitionId().equals(log.getPartitionId()))
+                                        .count()
+                                <= batch.encodings.size(),
+                "P3: %s is committed more than once: %s",
                 batch,
-                batch.committedOffset);
+                batch.commits);
+        checkCommitCount(batch);
+        log.recordCommit(batch, baseOffset);
+    }
+
+    /** Counts the brokers on whose disks the batch has been, whatever happened to those disks later. */
+    static void checkDurableCopies(ProducedBatch batch, int copyCount) {
+        checkPromise(
+                batch.durableBrokerIds.cardinality() >= copyCount,
+                "P6: %s is committed but durable only on brokers %s, not on %d",
+                batch,
+                batch.durableBrokerIds,
+                copyCount);
+    }
+
+    private static void checkCommitCount(ProducedBatch batch) {
+        checkPromise(
+                batch.commits.size() <= batch.attemptCount - batch.refusalCount,
+                "P5: %s was refused as not appended in %d of %d attempts, but has the commits %s",
+                batch,
+                batch.refusalCount,
+                batch.attemptCount,
+                batch.commits);
+    }
+
+    private static void checkMayBeCommitted(ProducedBatch batch, String cause) {
+        checkPromise(
+                !batch.commits.isEmpty()
+                        || batch.stream.logs.stream().anyMatch(log -> log.hasUnknownOffsetsAround(batch)),
+                "P1: %s was acknowledged by %s but is not committed",
+                batch,
+                cause);
     }
 }

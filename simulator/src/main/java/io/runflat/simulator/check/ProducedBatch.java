@@ -1,46 +1,68 @@
 package io.runflat.simulator.check;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.runflat.common.PartitionId;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** A batch that a producer created, and what has been observed of it. IDs ascend in the order of creation. */
 public final class ProducedBatch {
-    static final long NOT_COMMITTED = -1;
+    /** A batch can commit in several topics, if its topic is recreated, and without idempotence more than once. */
+    record Commit(PartitionId partitionId, long offset) {}
+
+    /** {@code large} means compressed, with more uncompressed bytes than a broker validates on an event loop. */
+    record Content(int recordCount, int paddingSize, long timestampMs, boolean large) {}
 
     final int id;
     final BatchStream stream;
-    final int recordCount;
+    final Content content;
     final BitSet durableBrokerIds = new BitSet();
+    final List<Commit> commits = new ArrayList<>(1);
 
-    /** One per producer epoch in which the batch was numbered. The last is {@link #bytes}. */
+    /** One per producer epoch in which the batch was numbered. The last is current. */
     final List<byte[]> encodings = new ArrayList<>(1);
 
-    byte[] bytes;
-    long committedOffset = NOT_COMMITTED;
-    boolean refused;
+    /** No later than any write of the batch. */
+    final long creationTimeMs;
 
-    ProducedBatch(int id, BatchStream stream, int recordCount, byte[] bytes) {
+    long lastConnectionId;
+    int attemptCount;
+
+    /** The attempts whose error says that they were not appended. */
+    int refusalCount;
+
+    ProducedBatch(int id, BatchStream stream, Content content, long creationTimeMs) {
         this.id = id;
         this.stream = stream;
-        this.recordCount = recordCount;
-        this.bytes = bytes;
-        encodings.add(bytes);
+        this.content = content;
+        this.creationTimeMs = creationTimeMs;
     }
 
-    void replaceBytes(byte[] newBytes) {
-        bytes = newBytes;
-        encodings.add(newBytes);
+    /** A batch is encoded, and gets its sequence number, at its first attempt. */
+    public boolean isEncoded() {
+        return !encodings.isEmpty();
     }
 
-    public ByteBuf copyBytes() {
-        return Unpooled.wrappedBuffer(bytes.clone());
+    public ByteBuffer wrapBytes() {
+        return ByteBuffer.wrap(encodings.getLast());
+    }
+
+    public void recordAttempt(long connectionId) {
+        lastConnectionId = connectionId;
+        attemptCount++;
+    }
+
+    public int getAttemptCount() {
+        return attemptCount;
+    }
+
+    int getRecordCount() {
+        return content.recordCount();
     }
 
     @Override
     public String toString() {
-        return "batch " + id + " for " + stream.getPartitionId();
+        return "batch " + id + " of " + stream;
     }
 }

@@ -15,6 +15,8 @@ public enum FaultType {
     CONTROLLER_CRASH,
     CONTROLLER_FAILOVER,
     NETWORK_PARTITION,
+    /** One broker reaches the other brokers and the clients, but no controller. */
+    CONTROLLER_ISOLATION,
     NETWORK_DELAY,
     CONNECTION_RESET,
     /** Delays, duplicates and replays of the brokers' requests to the controller. */

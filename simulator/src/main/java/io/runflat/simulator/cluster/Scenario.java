@@ -9,9 +9,9 @@ public enum Scenario {
     /** A random subset of all fault types, which overlap. */
     MIXED(10),
     /** Like {@link #MIXED}, and franz-go producers restart their sequences without a new producer epoch. */
-    SEQUENCE_RESTARTS(0),
+    SEQUENCE_RESTARTS(1),
     /** Like {@link #MIXED}, with a short {@code retention.ms}, arbitrary timestamps and one wrong clock. */
-    TIME_RETENTION(0),
+    TIME_RETENTION(2),
     /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
     HANDOVERS(0),
     /** One broker is cut off from the controllers only. No client waits for more than 5 s. */

@@ -5,7 +5,6 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.BrokerIdentity;
 import io.runflat.controller.client.ControllerChannel;
-import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Partition;
@@ -105,9 +104,18 @@ public final class SimulatedBroker extends SimulatedMachine {
         return serving == null ? null : serving.getShards();
     }
 
-    public @Nullable GroupCoordinators findGroups() {
-        BrokerNode serving = findServingNode();
-        return serving == null ? null : serving.getGroupCoordinators();
+    /** Runs {@code action} on the replica's event loop, unless the broker has no such replica. */
+    public void runOnReplica(PartitionId partitionId, Consumer<Partition> action) {
+        Shards shards = findShards();
+        if (shards != null) {
+            Shard shard = shards.getShard(partitionId);
+            shard.getLoop().execute(() -> {
+                Partition partition = shard.findPartition(partitionId);
+                if (partition != null && !partition.isClosed()) {
+                    action.accept(partition);
+                }
+            });
+        }
     }
 
     public @Nullable Partition findPartition(PartitionId partitionId) {

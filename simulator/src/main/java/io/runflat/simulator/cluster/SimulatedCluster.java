@@ -7,8 +7,12 @@ import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.server.node.BrokerNode;
+import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.network.SimulatedNetwork;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +37,7 @@ public final class SimulatedCluster {
     private final SimulatedNetwork network;
     private final SimulatedQuorum quorum;
     private final EventLoop clientLoop;
+    private final Transport clientTransport;
     private final List<SimulatedBroker> brokers;
     private final List<SimulatedController> controllers;
     private final List<SimulatedMachine> machines;
@@ -49,7 +54,9 @@ public final class SimulatedCluster {
         network.setDelayNanos(20_000, config.maxNetworkDelayMicros() * 1_000L);
         network.setWritabilityLimit(config.writabilityLimit());
         this.quorum = new SimulatedQuorum(scheduler, network, CONTROLLER_COUNT, this::applyEntry);
-        this.clientLoop = scheduler.createProcess("client").createLoop("main");
+        SimulatedProcess clientProcess = scheduler.createProcess("client");
+        this.clientLoop = clientProcess.createLoop("main");
+        this.clientTransport = network.createTransport(clientProcess, new Endpoint("client", 1));
         this.brokers = IntStream.rangeClosed(1, config.brokerCount())
                 .mapToObj(brokerId -> new SimulatedBroker(this, brokerId))
                 .toList();
@@ -64,6 +71,12 @@ public final class SimulatedCluster {
     public void startStoppedMachines() {
         machines.forEach(SimulatedMachine::startIfDue);
         scheduler.scheduleMs(RESTART_CHECK_INTERVAL_MS, this::startStoppedMachines);
+    }
+
+    /** Connects to a random shard. Network partitions do not affect clients, so they keep reaching deposed leaders. */
+    public Connection connectClient(int brokerId, ConnectionListener listener) {
+        String serviceName = SimulatedListener.getServiceName(random.nextInt(config.maxShardCount()));
+        return clientTransport.connect(getBroker(brokerId).getEndpoint(), serviceName, clientLoop, listener);
     }
 
     /** The callback never runs if no broker is serving or the chosen one dies. */

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The production {@link KafkaServer} of one broker process, listening on the simulated network. */
-public final class SimulatedListener {
+final class SimulatedListener {
     static final String NAME = "CLIENT";
 
     private static final int MAX_REQUEST_BYTES = 1 << 20;
@@ -54,7 +54,7 @@ public final class SimulatedListener {
     }
 
     /** A service has one loop, so there is one for each {@code index} below the run's maximum shard count. */
-    public static String getServiceName(int index) {
+    static String getServiceName(int index) {
         return "kafka-" + index;
     }
 

@@ -76,11 +76,12 @@ public record SimulationConfig(
                 random.nextBoolean(),
                 drawSubstituteConfig(random),
                 drawStorageConfig(random, memoryPressure),
-                random.nextInt(5_000, 20_000),
+                random.nextInt(scenario == Scenario.CONTROLLER_ISOLATION ? 10_000 : 5_000, 20_000),
                 Randomness.drawLogUniform(random, 150, 2_000),
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
                 Arrays.stream(FaultType.values())
-                        .filter(_ -> random.nextDouble() < faultProbability)
+                        .filter(type -> random.nextDouble() < faultProbability
+                                || (scenario == Scenario.TIME_RETENTION && type == FaultType.CLOCK_JUMP))
                         .toList());
     }
 

@@ -26,6 +26,7 @@ public final class FaultInjector {
     private final ControlRequestFaults requestFaults;
     private final StorageFaults storageFaults;
     private final DataLossFaults dataLossFaults;
+    private final SingleFaults singleFaults;
     private ClusterImage previousImage = ClusterImage.EMPTY;
     private boolean active;
 
@@ -40,10 +41,15 @@ public final class FaultInjector {
         this.requestFaults = new ControlRequestFaults(cluster, timer);
         this.storageFaults = new StorageFaults(cluster, timer);
         this.dataLossFaults = new DataLossFaults(cluster, convergence, timer);
+        this.singleFaults = new SingleFaults(cluster, admin, convergence, timer);
         cluster.getBrokers().forEach(broker -> broker.setChannelDecorator(requestFaults::decorateChannel));
     }
 
     public void startFaults() {
+        if (cluster.getConfig().scenario().hasSingleFaults()) {
+            singleFaults.startFaults();
+            return;
+        }
         active = !cluster.getConfig().faultTypes().isEmpty();
         cluster.addImageListener(this::followMetadataChange);
         if (random.nextBoolean()) {
@@ -108,6 +114,7 @@ public final class FaultInjector {
             case CONTROLLER_CRASH -> processFaults.crashController();
             case CONTROLLER_FAILOVER -> processFaults.failOverController();
             case NETWORK_PARTITION -> networkFaults.partitionNodes();
+            case CONTROLLER_ISOLATION -> timer.scheduleEnd(networkFaults.isolateBrokerFromControllers());
             case NETWORK_DELAY -> networkFaults.delayMessages();
             case CONNECTION_RESET -> networkFaults.resetConnections();
             case CONTROL_REQUEST_DELAY -> requestFaults.delayRequests();

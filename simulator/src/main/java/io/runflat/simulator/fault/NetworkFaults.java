@@ -19,10 +19,12 @@ final class NetworkFaults {
     private final FaultTimer timer;
     private final RandomGenerator random;
     private final List<Endpoint> endpoints;
+    private final int brokerCount;
 
     NetworkFaults(SimulatedCluster cluster, FaultTimer timer) {
         this.network = cluster.getNetwork();
         this.timer = timer;
+        this.brokerCount = cluster.getBrokers().size();
         this.random = cluster.getScheduler().createRandom();
         this.endpoints = cluster.getMachines().stream()
                 .map(SimulatedMachine::getEndpoint)
@@ -38,10 +40,16 @@ final class NetworkFaults {
         List<Endpoint> second = shuffled.subList(split, end);
         int directions = random.nextInt(4);
         if (directions != 0) {
-            blockLinks(first, second, directions != 1);
+            timer.scheduleEnd(blockLinks(first, second, directions != 1));
         } else {
-            blockLinks(second, first, false);
+            timer.scheduleEnd(blockLinks(second, first, false));
         }
+    }
+
+    /** Returns the action that ends the fault. */
+    Runnable isolateBrokerFromControllers() {
+        Endpoint broker = endpoints.get(random.nextInt(brokerCount));
+        return blockLinks(List.of(broker), endpoints.subList(brokerCount, endpoints.size()), true);
     }
 
     void delayMessages() {
@@ -58,7 +66,8 @@ final class NetworkFaults {
         network.resetConnections(endpoint, random.nextBoolean() ? 1 : 0.3);
     }
 
-    private void blockLinks(List<Endpoint> sources, List<Endpoint> destinations, boolean bidirectional) {
+    /** Returns the action that unblocks the links. */
+    private Runnable blockLinks(List<Endpoint> sources, List<Endpoint> destinations, boolean bidirectional) {
         String description = sources + (bidirectional ? " <-> " : " -> ") + destinations;
         Runnable unblock = () -> {
             LOG.info("Unblocking {}", description);
@@ -66,7 +75,7 @@ final class NetworkFaults {
         };
         LOG.info("Blocking {}", description);
         forEachLink(sources, destinations, bidirectional, network::blockLink);
-        timer.scheduleEnd(unblock);
+        return unblock;
     }
 
     private static void forEachLink(

@@ -15,16 +15,18 @@ import org.slf4j.LoggerFactory;
 /** Crashes, power loss, pauses and clock jumps. */
 final class ProcessFaults {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessFaults.class);
-    private static final int MAX_CLOCK_OFFSET_MS = 3_600_000;
+    private static final int MAX_CLOCK_OFFSET_MS = 4 * 24 * 3_600_000;
 
     private final SimulatedCluster cluster;
     private final FaultTimer timer;
     private final RandomGenerator random;
+    private final SimulatedMachine wrongClockMachine;
 
     ProcessFaults(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
         this.timer = timer;
         this.random = cluster.getScheduler().createRandom();
+        this.wrongClockMachine = Randomness.pickElement(random, cluster.getMachines());
     }
 
     void crashBroker() {
@@ -82,8 +84,11 @@ final class ProcessFaults {
         });
     }
 
+    /** Retention by time is promised with one wrong clock, so such a run moves the same machine's clock each time. */
     void jumpClock() {
-        SimulatedMachine machine = Randomness.pickElement(random, cluster.getMachines());
+        SimulatedMachine machine = cluster.getConfig().retentionMs() < 0
+                ? Randomness.pickElement(random, cluster.getMachines())
+                : wrongClockMachine;
         long offsetMs = Randomness.drawLogUniform(random, 1, MAX_CLOCK_OFFSET_MS) * (random.nextBoolean() ? 1L : -1L);
         LOG.info("The wall clock of {} is off by {} ms", machine, offsetMs);
         machine.setWallClockOffsetMs(offsetMs);

@@ -111,15 +111,18 @@ public final class AdminClient extends SimulatedClient {
         });
     }
 
+    /** Calls the replicas directly, because DeleteRecords shows neither the topic ID nor the leader epoch. */
     public void trimLog() {
-        int partitionIndex = random.nextInt(cluster.getConfig().partitionsPerTopic());
-        ClientMetadata metadata =
-                new ClientMetadata(cluster, Randomness.pickElement(random, topicNames), partitionIndex);
-        ClientConnection connection = metadata.openConnection(false);
-        if (connection == null) {
-            return;
+        TopicInfo topic = cluster.getCommittedImage().topicsByName().get(Randomness.pickElement(random, topicNames));
+        if (topic != null) {
+            PartitionId partitionId = new PartitionId(
+                    topic.id(), random.nextInt(topic.partitions().size()));
+            cluster.getBrokers().forEach(broker -> trimReplica(broker, partitionId));
         }
-        connection.sendRequest(partition -> {
+    }
+
+    private void trimReplica(SimulatedBroker broker, PartitionId partitionId) {
+        broker.runOnReplica(partitionId, partition -> {
             if (partition.checkLeader(Partition.ANY_EPOCH) == PartitionError.NONE) {
                 long highWatermark = partition.getHighWatermark();
                 long offset = random.nextBoolean() ? highWatermark : random.nextLong(highWatermark + 1);
@@ -138,9 +141,9 @@ public final class AdminClient extends SimulatedClient {
 
     private void createTopic(String name) {
         Map<String, String> settings = new TreeMap<>();
-        settings.put("retention.ms", "-1");
+        settings.put("retention.ms", Long.toString(cluster.getConfig().retentionMs()));
         settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 256 << 10)));
-        if (random.nextInt(4) == 0) {
+        if (cluster.getConfig().retentionMs() < 0 && random.nextInt(4) == 0) {
             settings.put("retention.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 128 << 10)));
         }
         var topic = new CreateTopicsRequest.Topic(

@@ -1,102 +1,158 @@
 package io.runflat.simulator.workload;
 
-import io.runflat.common.PartitionId;
-import io.runflat.replication.Partition;
-import io.runflat.replication.PartitionError;
+import static io.runflat.simulator.check.Violations.checkPromise;
+
+import io.runflat.common.CodeProbes;
 import io.runflat.simulator.check.HistoryChecker;
+import io.runflat.simulator.client.ClientPolicy;
+import io.runflat.simulator.client.KafkaClient;
+import io.runflat.simulator.client.TopicMetadata;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the tail of a partition on its leader, or replays it from random offsets on any replica. */
+/** Consumes all partitions of a topic over the Kafka protocol, with one Fetch request in flight per broker. */
 public final class ConsumerClient extends SimulatedClient {
     private static final long FETCH_INTERVAL_MS = 50;
-    private static final long TIMEOUT_MS = 1_000;
+    private static final int MAX_WAIT_MS = 500;
 
-    private final HistoryChecker history;
-    private final ClientMetadata metadata;
-    private final boolean replaying;
-    private @Nullable ClientConnection connection;
-    private @Nullable PartitionId partitionId;
-    private long offset;
-    private long responseDeadlineMs;
-    private boolean finished;
+    final HistoryChecker history;
+    final KafkaClient client;
+    final TopicMetadata metadata;
+    private final List<ConsumerPartition> partitions;
+    private final Map<Integer, BrokerSession> sessionsByBrokerId = new HashMap<>();
+    private final int partitionMaxBytes;
 
-    public ConsumerClient(
-            SimulatedCluster cluster, HistoryChecker history, String topicName, int partitionIndex, boolean replaying) {
+    public ConsumerClient(SimulatedCluster cluster, HistoryChecker history, String topicName, ClientPolicy policy) {
         super(cluster, FETCH_INTERVAL_MS);
         this.history = history;
-        this.metadata = new ClientMetadata(cluster, topicName, partitionIndex);
-        this.replaying = replaying;
+        this.client = new KafkaClient(cluster, policy);
+        this.metadata = new TopicMetadata(cluster, client, topicName, () -> {});
+        this.partitions = IntStream.range(0, cluster.getConfig().partitionsPerTopic())
+                .mapToObj(index -> new ConsumerPartition(this, index))
+                .toList();
+        this.partitionMaxBytes = Randomness.drawLogUniform(random, 1 << 10, 1 << 20);
     }
 
     @Override
     public boolean isFinished() {
-        return finished;
+        return partitions.stream().allMatch(ConsumerPartition::isFinished);
     }
 
     @Override
     void runStep() {
-        if (connection != null && connection.isOpen() && scheduler.getNowMs() < responseDeadlineMs) {
-            return;
-        }
-        if (connection == null || !connection.isOpen() || responseDeadlineMs != 0) {
-            reconnect();
-        }
-        ClientConnection target = connection;
-        if (target != null) {
-            responseDeadlineMs = scheduler.getNowMs() + TIMEOUT_MS;
-            long fetchOffset = offset;
-            boolean finalFetch = isFinishing();
-            target.sendRequest(partition -> fetchBatches(target, partition, fetchOffset, finalFetch));
-        }
-    }
-
-    private void reconnect() {
-        if (connection != null) {
-            connection.close();
-        }
-        connection = metadata.openConnection(replaying);
-        if (connection != null && !connection.getPartitionId().equals(partitionId)) {
-            partitionId = connection.getPartitionId();
-            offset = 0;
-        }
-    }
-
-    /** Runs on the broker. */
-    private void fetchBatches(ClientConnection target, Partition partition, long fetchOffset, boolean finalFetch) {
-        if (partition.isClosed() || (!replaying && partition.checkLeader(Partition.ANY_EPOCH) != PartitionError.NONE)) {
-            target.sendResponse(target::close);
-            return;
-        }
-        int maxBytes = finalFetch ? Integer.MAX_VALUE : Randomness.drawLogUniform(random, 64, 1 << 20);
-        history.readWhenReady(
-                target.getBroker(),
-                partition,
-                fetchOffset,
-                maxBytes,
-                nextOffset -> sendResponse(target, partition, nextOffset, finalFetch));
-    }
-
-    private void sendResponse(ClientConnection target, Partition partition, long nextOffset, boolean finalFetch) {
-        boolean reachedEnd = nextOffset >= partition.getHighWatermark();
-        target.sendResponse(() -> {
-            responseDeadlineMs = 0;
-            boolean hasAdvanced = nextOffset > offset;
-            offset = nextOffset;
-            finished = finalFetch && (replaying || reachedEnd);
-            if (replaying && (reachedEnd || random.nextInt(20) == 0)) {
-                offset = random.nextLong(nextOffset + 1);
-                target.close();
-            } else if (finalFetch && !finished && hasAdvanced) {
-                // The recovery deadline must measure the brokers, not this client's fetch interval.
-                runStep();
+        Map<Integer, List<ConsumerPartition>> partitionsByBrokerId = new TreeMap<>();
+        for (ConsumerPartition partition : partitions) {
+            int brokerId = partition.findFetchTarget();
+            if (brokerId != KafkaClient.NO_BROKER) {
+                partitionsByBrokerId
+                        .computeIfAbsent(brokerId, _ -> new ArrayList<>())
+                        .add(partition);
             }
-        });
+        }
+        partitionsByBrokerId.forEach((brokerId, fetchable) ->
+                sessionsByBrokerId.computeIfAbsent(brokerId, BrokerSession::new).sendFetch(fetchable));
     }
 
     @Override
     public String toString() {
-        return (replaying ? "replay" : "tail") + " consumer of " + metadata + " at offset " + offset;
+        return client.getPolicy() + " consumer of " + metadata.getTopicName();
+    }
+
+    /** With a fetch session, a request names only the partitions whose position has changed. */
+    private final class BrokerSession {
+        private static final int INITIAL_EPOCH = 0;
+        private static final int SESSIONLESS_EPOCH = -1;
+
+        private final int brokerId;
+        private Map<Integer, FetchPartition> positions = Map.of();
+        private Uuid topicId = Uuid.ZERO_UUID;
+        private int sessionId;
+        private int sessionEpoch = INITIAL_EPOCH;
+        private boolean inFlight;
+
+        BrokerSession(int brokerId) {
+            this.brokerId = brokerId;
+        }
+
+        void sendFetch(List<ConsumerPartition> fetchable) {
+            if (inFlight) {
+                return;
+            }
+            inFlight = true;
+            if (!topicId.equals(metadata.getTopicId())) {
+                topicId = metadata.getTopicId();
+                sessionEpoch = INITIAL_EPOCH;
+            }
+            Map<Integer, FetchPartition> previous = sessionEpoch == INITIAL_EPOCH ? Map.of() : positions;
+            positions = new TreeMap<>();
+            for (ConsumerPartition partition : fetchable) {
+                FetchPartition position = partition.startFetch(isFinishing() ? 1 << 20 : partitionMaxBytes);
+                positions.put(position.partition(), position);
+            }
+            FetchRequestData request = createRequest(previous);
+            client.sendRequest(brokerId, request, request.maxWaitMs(), FetchResponseData.class, this::handleResponse);
+        }
+
+        private FetchRequestData createRequest(Map<Integer, FetchPartition> previous) {
+            List<FetchPartition> changed = positions.values().stream()
+                    .filter(position -> !position.equals(previous.get(position.partition())))
+                    .toList();
+            List<Integer> forgotten = previous.keySet().stream()
+                    .filter(index -> !positions.containsKey(index))
+                    .toList();
+            FetchRequestData request = new FetchRequestData()
+                    .setMaxWaitMs(random.nextInt(MAX_WAIT_MS))
+                    .setMinBytes(1)
+                    .setMaxBytes(Randomness.drawLogUniform(random, 16 << 10, 16 << 20))
+                    .setSessionId(sessionId)
+                    .setSessionEpoch(client.getPolicy().usesFetchSessions() ? sessionEpoch : SESSIONLESS_EPOCH);
+            if (!changed.isEmpty()) {
+                request.topics()
+                        .add(new FetchRequestData.FetchTopic()
+                                .setTopicId(topicId)
+                                .setPartitions(changed));
+            }
+            if (!forgotten.isEmpty()) {
+                CodeProbes.recordHit("client.fetch_partitions_forgotten");
+                request.forgottenTopicsData()
+                        .add(new FetchRequestData.ForgottenTopic()
+                                .setTopicId(topicId)
+                                .setPartitions(forgotten));
+            }
+            return request;
+        }
+
+        private void handleResponse(@Nullable FetchResponseData response) {
+            inFlight = false;
+            if (response == null || response.errorCode() != Errors.NONE.code()) {
+                sessionEpoch = INITIAL_EPOCH;
+                positions.keySet().forEach(index -> partitions.get(index).abortFetch());
+                return;
+            }
+            sessionId = response.sessionId();
+            sessionEpoch = sessionId == 0 ? INITIAL_EPOCH : sessionEpoch + 1;
+            Map<Integer, PartitionData> results = new HashMap<>();
+            response.responses()
+                    .forEach(topic -> topic.partitions().forEach(data -> results.put(data.partitionIndex(), data)));
+            checkPromise(
+                    positions.keySet().containsAll(results.keySet()),
+                    "Protocol: a Fetch of partitions %s returned partitions %s",
+                    positions.keySet(),
+                    results.keySet());
+            positions.keySet().forEach(index -> partitions.get(index).completeFetch(results.get(index)));
+        }
     }
 }

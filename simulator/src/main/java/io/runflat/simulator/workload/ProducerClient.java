@@ -1,187 +1,193 @@
 package io.runflat.simulator.workload;
 
-import static io.runflat.simulator.check.Violations.checkPromise;
-
-import io.netty.buffer.ByteBuf;
-import io.runflat.common.EventLoop;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
-import io.runflat.replication.Partition;
-import io.runflat.replication.PartitionError;
-import io.runflat.simulator.check.BatchStream;
 import io.runflat.simulator.check.HistoryChecker;
-import io.runflat.simulator.check.ProducedBatch;
-import io.runflat.simulator.check.ProducerStateChecker;
-import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.client.ClientPolicy;
+import io.runflat.simulator.client.KafkaClient;
+import io.runflat.simulator.client.TopicMetadata;
+import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedCluster;
-import io.runflat.testkit.SimulatedProcess;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.Set;
+import io.runflat.simulator.workload.ProducerPartition.Attempt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Pipelines batches to one partition. After an error or a timeout it reconnects; an idempotent producer then resends its
- * unacknowledged batches, and any other abandons them.
- */
+/** Produces to all partitions of a topic over the Kafka protocol, and retries as its {@link ClientPolicy} says. */
 public final class ProducerClient extends SimulatedClient {
-    private static final Logger LOG = LoggerFactory.getLogger(ProducerClient.class);
-    private static final int MAX_IN_FLIGHT = 5;
-    private static final int CALLBACK_GRACE_MS = 1_000;
-    private static final int CHECK_STEP_MS = 50;
+    private static final int SEQUENCE_RESTART_ONE_IN = 12;
 
-    private final HistoryChecker history;
-    private final ClientMetadata metadata;
-    private final boolean idempotent;
-    private final int maxPaddingSize;
-    private final int timeoutMs;
-    private final Deque<ProducedBatch> unacknowledged = new ArrayDeque<>();
-    private final Set<ProducedBatch> acknowledgedEarly = new HashSet<>();
-    private @Nullable ClientConnection connection;
-    private @Nullable BatchStream stream;
-    private @Nullable ProducedBatch finalBatch;
-    private long lastProgressMs;
-    private boolean finished;
+    final HistoryChecker history;
+    final KafkaClient client;
+    final ClientPolicy policy;
+    final TopicMetadata metadata;
+    final boolean idempotent;
+    private final short acks;
+    private final List<ProducerPartition> partitions;
+    private long producerId = RecordBatches.NO_PRODUCER_ID;
+    private short producerEpoch;
+    private boolean producerIdRequested;
+    private boolean drainingForEpochBump;
 
     public ProducerClient(
             SimulatedCluster cluster,
             HistoryChecker history,
             String topicName,
-            int partitionIndex,
+            ClientPolicy policy,
             boolean idempotent) {
         super(cluster, cluster.getConfig().produceIntervalMs());
         this.history = history;
-        this.metadata = new ClientMetadata(cluster, topicName, partitionIndex);
+        this.client = new KafkaClient(cluster, policy);
+        this.policy = policy;
+        this.metadata = new TopicMetadata(cluster, client, topicName, this::sendBatches);
         this.idempotent = idempotent;
-        this.maxPaddingSize = cluster.getConfig().maxBatchBytes();
-        this.timeoutMs = Randomness.drawLogUniform(random, 200, 3_000);
+        this.acks = (short) (idempotent || random.nextBoolean() ? -1 : 1);
+        this.partitions = IntStream.range(0, cluster.getConfig().partitionsPerTopic())
+                .mapToObj(index -> new ProducerPartition(this, index))
+                .toList();
     }
 
     @Override
     public boolean isFinished() {
-        return finished;
+        return partitions.stream().allMatch(ProducerPartition::isFinished);
     }
 
     @Override
     void runStep() {
-        boolean timedOut = !unacknowledged.isEmpty() && scheduler.getNowMs() - lastProgressMs > timeoutMs;
-        if (connection == null || !connection.isOpen() || timedOut) {
-            reconnect();
-        }
-        if (connection == null || stream == null) {
+        if (idempotent && producerId == RecordBatches.NO_PRODUCER_ID) {
+            requestProducerId();
             return;
         }
-        int batchCount =
-                isFinishing() ? 1 - unacknowledged.size() : Randomness.drawLogUniform(random, 1, MAX_IN_FLIGHT);
-        for (int count = 0; count < batchCount && unacknowledged.size() < MAX_IN_FLIGHT; count++) {
-            ProducedBatch batch = history.createBatch(
-                    stream,
-                    Randomness.drawLogUniform(random, 1, 4),
-                    Randomness.drawLogUniform(random, 1, maxPaddingSize),
-                    SimulatedProcess.START_WALL_CLOCK_MS + scheduler.getNowMs());
-            if (unacknowledged.isEmpty()) {
-                lastProgressMs = scheduler.getNowMs();
+        if (cluster.getConfig().scenario() == Scenario.SEQUENCE_RESTARTS
+                && idempotent
+                && policy == ClientPolicy.FRANZ_GO
+                && random.nextInt(SEQUENCE_RESTART_ONE_IN) == 0
+                && partitions.stream().allMatch(ProducerPartition::isIdle)) {
+            // PurgeTopicsFromProducing drops the topic's sequences, and keeps the producer ID and epoch.
+            CodeProbes.recordHit("client.sequence_restarted");
+            partitions.forEach(ProducerPartition::restartSequence);
+        }
+        partitions.forEach(ProducerPartition::createBatches);
+        sendBatches();
+    }
+
+    long getProducerId() {
+        return producerId;
+    }
+
+    short getProducerEpoch() {
+        return producerEpoch;
+    }
+
+    /** Like the stock clients, raises the epoch locally. Each partition adopts it once its batches are acknowledged. */
+    void bumpEpoch() {
+        CodeProbes.recordHit("client.producer_epoch_raised");
+        producerEpoch++;
+    }
+
+    /** librdkafka waits for all responses and then renumbers the unacknowledged batches of all partitions. */
+    void drainAndBumpEpoch() {
+        drainingForEpochBump = true;
+    }
+
+    void sendBatches() {
+        if (drainingForEpochBump) {
+            if (partitions.stream().anyMatch(ProducerPartition::hasRequestsInFlight)) {
+                return;
             }
-            unacknowledged.add(batch);
-            finalBatch = isFinishing() ? batch : null;
-            sendBatch(connection, batch);
+            drainingForEpochBump = false;
+            bumpEpoch();
+            partitions.forEach(ProducerPartition::requireRenumbering);
         }
-    }
-
-    private void reconnect() {
-        if (connection != null) {
-            connection.close();
-        }
-        ClientConnection opened = metadata.openConnection(false);
-        connection = opened;
-        if (opened == null) {
-            return;
-        }
-        lastProgressMs = scheduler.getNowMs();
-        acknowledgedEarly.clear();
-        if (!idempotent || stream == null || !stream.getPartitionId().equals(opened.getPartitionId())) {
-            long producerId = idempotent ? random.nextLong(Long.MAX_VALUE) : RecordBatches.NO_PRODUCER_ID;
-            stream = new BatchStream(opened.getPartitionId(), producerId);
-            unacknowledged.clear();
-        }
-        unacknowledged.forEach(batch -> sendBatch(opened, batch));
-    }
-
-    private void sendBatch(ClientConnection target, ProducedBatch batch) {
-        boolean oldest = batch.equals(unacknowledged.peek());
-        target.sendRequest(partition -> appendBatch(target, partition, batch, oldest));
-    }
-
-    /** Runs on the broker. */
-    private void appendBatch(ClientConnection target, Partition partition, ProducedBatch batch, boolean oldest) {
-        long endOffset = partition.getLogEndOffset();
-        boolean producerLost = oldest && ProducerStateChecker.isProducerUnknown(target.getBroker(), partition, batch);
-        int arrivalEpoch = partition.getInfo().leaderEpoch();
-        boolean[] completed = {false};
-        ByteBuf bytes = batch.copyBytes();
-        partition.append(bytes, 0, bytes.readableBytes(), timeoutMs, target.bindCallback((error, baseOffset) -> {
-            LOG.trace("Append of {} completed with {} at offset {}", batch, error, baseOffset);
-            checkPromise(!completed[0], "Progress: the append of %s completed twice", batch);
-            completed[0] = true;
-            history.recordAppendResult(batch, error, baseOffset);
-            if (error == PartitionError.NONE && !idempotent) {
-                // A duplicate may have been committed under an earlier setting.
-                history.checkDurableCopies(batch, partition.getInfo().minInsyncReplicas());
-            }
-            int leaderEpoch = partition.getInfo().leaderEpoch();
-            target.sendResponse(() -> {
-                if (producerLost) {
-                    history.checkLeaderIsDeposed(batch, "its producer is unknown", arrivalEpoch);
+        Map<Integer, List<Attempt>> attemptsByBrokerId = new TreeMap<>();
+        do {
+            attemptsByBrokerId.clear();
+            for (ProducerPartition partition : partitions) {
+                Attempt attempt = partition.pollAttempt();
+                if (attempt != null) {
+                    attemptsByBrokerId
+                            .computeIfAbsent(attempt.brokerId(), _ -> new ArrayList<>())
+                            .add(attempt);
                 }
-                handleResponse(target, batch, error, oldest, leaderEpoch);
+            }
+            attemptsByBrokerId.values().forEach(attempts -> {
+                if (policy == ClientPolicy.LIBRDKAFKA) {
+                    attempts.forEach(attempt -> sendRequest(List.of(attempt)));
+                } else {
+                    sendRequest(attempts);
+                }
             });
-        }));
-        // The replica must not use the request's buffer after the call.
-        bytes.setZero(0, bytes.capacity());
-        checkPromise(
-                partition.getInfo().isr().size() >= partition.getInfo().minInsyncReplicas()
-                        || partition.getLogEndOffset() == endOffset,
-                "P5: %s was appended with too few in-sync replicas: %s",
-                batch,
-                partition.getInfo());
-        checkCompletion(target.getLoop(), batch, completed, timeoutMs + CALLBACK_GRACE_MS);
+        } while (!attemptsByBrokerId.isEmpty());
     }
 
-    /** Counts in steps on the broker's loop, so that a pause of that loop uses up only one step. */
-    private void checkCompletion(EventLoop loop, ProducedBatch batch, boolean[] completed, int remainingMs) {
-        if (!completed[0]) {
-            checkPromise(remainingMs > 0, "P5: the append of %s outlasted its timeout of %d ms", batch, timeoutMs);
-            loop.scheduleMs(CHECK_STEP_MS, () -> checkCompletion(loop, batch, completed, remainingMs - CHECK_STEP_MS));
+    private void requestProducerId() {
+        if (producerIdRequested) {
+            return;
         }
-    }
-
-    private void handleResponse(
-            ClientConnection source, ProducedBatch batch, PartitionError error, boolean oldest, int leaderEpoch) {
-        switch (error) {
-            case NONE -> acknowledgeBatch(batch);
-            case OUT_OF_ORDER_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH -> {
-                if (oldest) {
-                    history.checkLeaderIsDeposed(batch, "got " + error, leaderEpoch);
-                }
-                source.close();
+        producerIdRequested = true;
+        InitProducerIdRequestData request = new InitProducerIdRequestData().setTransactionalId(null);
+        client.sendRequest(client.chooseBroker(), request, InitProducerIdResponseData.class, response -> {
+            producerIdRequested = false;
+            if (response != null && response.errorCode() == Errors.NONE.code()) {
+                producerId = response.producerId();
+                producerEpoch = response.producerEpoch();
+                history.recordProducerId(producerId);
             }
-            default -> source.close();
-        }
+        });
     }
 
-    /** The window advances only from its oldest batch, as it would with responses in request order. */
-    private void acknowledgeBatch(ProducedBatch batch) {
-        lastProgressMs = scheduler.getNowMs();
-        acknowledgedEarly.add(batch);
-        while (!unacknowledged.isEmpty() && acknowledgedEarly.remove(unacknowledged.peek())) {
-            finished = unacknowledged.remove().equals(finalBatch);
+    private void sendRequest(List<Attempt> attempts) {
+        TopicProduceData topic =
+                new TopicProduceData().setName(metadata.getTopicName()).setTopicId(metadata.getTopicId());
+        for (Attempt attempt : attempts) {
+            topic.partitionData()
+                    .add(new PartitionProduceData()
+                            .setIndex(attempt.partitionIndex())
+                            .setRecords(MemoryRecords.readableRecords(
+                                    attempt.batch().wrapBytes())));
+        }
+        ProduceRequestData request = new ProduceRequestData().setAcks(acks).setTimeoutMs(client.getRequestTimeoutMs());
+        request.topicData().add(topic);
+        long connectionId = client.sendRequest(
+                attempts.getFirst().brokerId(),
+                request,
+                ProduceResponseData.class,
+                response -> handleResponse(attempts, response));
+        attempts.forEach(attempt -> attempt.batch().recordAttempt(connectionId));
+    }
+
+    private void handleResponse(List<Attempt> attempts, @Nullable ProduceResponseData response) {
+        for (int index = 0; index < attempts.size(); index++) {
+            Attempt attempt = attempts.get(index);
+            PartitionProduceResponse result = response == null
+                    ? null
+                    : response.responses()
+                            .iterator()
+                            .next()
+                            .partitionResponses()
+                            .get(index);
+            partitions.get(attempt.partitionIndex()).handleResult(attempt, result);
+        }
+        // After a disconnect, all unanswered requests fail before any batch is resent.
+        if (response != null) {
+            sendBatches();
         }
     }
 
     @Override
     public String toString() {
-        return (idempotent ? "idempotent" : "non-idempotent") + " producer of " + metadata;
+        return (idempotent ? "idempotent " : "non-idempotent ") + policy + " producer of " + metadata.getTopicName();
     }
 }

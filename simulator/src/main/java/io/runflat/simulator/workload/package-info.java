@@ -1,4 +1,4 @@
-/** Clients that call the replicas and the group coordinators on the brokers' event loops. */
+/** Producers, consumers and group members that speak the Kafka protocol, and the administrator. */
 @NullMarked
 package io.runflat.simulator.workload;
 

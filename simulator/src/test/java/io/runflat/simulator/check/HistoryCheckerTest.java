@@ -4,20 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.common.PartitionId;
-import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
-import io.runflat.replication.PartitionError;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the checks fail on histories that break a promise. */
 class HistoryCheckerTest {
+    private static final long RETENTION_MS = 1_000;
     private static final PartitionId PARTITION = new PartitionId(new TopicId(1, 1), 0);
 
-    private final HistoryChecker history = new HistoryChecker();
-    private final BatchStream stream = new BatchStream(PARTITION, RecordBatches.NO_PRODUCER_ID);
+    private long nowMs;
+    private final HistoryChecker history = new HistoryChecker(() -> nowMs, RETENTION_MS);
+    private final BatchStream stream = history.createStream("topic", 0, "producer");
+
+    @BeforeEach
+    void registerTopic() {
+        history.registerTopic(PARTITION.topicId(), "topic", 1);
+    }
 
     @Test
     void rejectsAcknowledgmentWithOneDurableCopy() {
@@ -27,7 +34,8 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void rejectsDuplicate() {
+    void rejectsDuplicateOfIdempotentBatch() {
+        stream.startEpoch(1, (short) 0);
         ProducedBatch batch = createBatch(2);
         acknowledgeBatch(batch, 0);
 
@@ -42,26 +50,51 @@ class HistoryCheckerTest {
     }
 
     @Test
-    void rejectsReordering() {
+    void rejectsReorderingOnOneConnection() {
         ProducedBatch first = createBatch(2);
         acknowledgeBatch(createBatch(2), 0);
+        acknowledgeBatch(first, 2);
 
-        assertThatThrownBy(() -> acknowledgeBatch(first, 2)).hasMessageContaining("reordered");
+        assertThatThrownBy(() -> history.checkCompleteHistory(false)).hasMessageContaining("reordered");
     }
 
     @Test
-    void rejectsImplicitAcknowledgmentOfMissingBatch() {
+    void rejectsOvertakenRetryOnlyIfRetriesKeepOrder() {
+        ProducedBatch first = createBatch(2);
+        first.recordAttempt(1);
         acknowledgeBatch(createBatch(2), 0);
-        history.recordImplicitAcknowledgment(createBatch(2));
+        acknowledgeBatch(first, 2);
+
+        history.checkCompleteHistory(false);
+        assertThatThrownBy(() -> history.checkCompleteHistory(true)).hasMessageContaining("reordered");
+    }
+
+    @Test
+    void rejectsDuplicateSequenceErrorForMissingBatch() {
+        acknowledgeBatch(createBatch(2), 0);
+        ProducedBatch missing = createBatch(2);
         acknowledgeBatch(createBatch(2), 2);
 
-        assertThatThrownBy(history::checkImplicitAcknowledgments).hasMessageStartingWith("P1");
+        assertThatThrownBy(() -> history.recordProduceResult(missing, Errors.DUPLICATE_SEQUENCE_NUMBER, -1))
+                .hasMessageStartingWith("P1");
+    }
+
+    @Test
+    void permitsDeletionOnlyAfterRetentionTime() {
+        acknowledgeBatch(createBatch(2), 0);
+        nowMs = 1;
+        acknowledgeBatch(createBatch(2), 2);
+
+        nowMs = RETENTION_MS - 1;
+        assertThat(history.getLog(PARTITION).getPermittedStartOffset()).isZero();
+        nowMs = RETENTION_MS;
+        assertThat(history.getLog(PARTITION).getPermittedStartOffset()).isEqualTo(2);
     }
 
     @Test
     void rejectsCommitOfRefusedBatch() {
         ProducedBatch batch = createBatch(2);
-        history.recordAppendResult(batch, PartitionError.NOT_ENOUGH_REPLICAS, -1);
+        history.recordProduceResult(batch, Errors.NOT_ENOUGH_REPLICAS, -1);
 
         assertThatThrownBy(() -> acknowledgeBatch(batch, 0)).hasMessageContaining("refused");
     }
@@ -70,10 +103,12 @@ class HistoryCheckerTest {
     void findsBatchIdWhereverABlockBoundarySplitsTheBatch() {
         createBatch(0);
         ProducedBatch batch = createBatch(0);
-        for (int split = 0; split < batch.bytes.length; split++) {
+        for (int split = 0; split < batch.encodings.getLast().length; split++) {
             List<Integer> batchIds = new ArrayList<>();
-            BatchEncoding.findBatchIds(Arrays.copyOfRange(batch.bytes, 0, split), batchIds::add);
-            BatchEncoding.findBatchIds(Arrays.copyOfRange(batch.bytes, split, batch.bytes.length), batchIds::add);
+            BatchEncoding.findBatchIds(Arrays.copyOfRange(batch.encodings.getLast(), 0, split), batchIds::add);
+            BatchEncoding.findBatchIds(
+                    Arrays.copyOfRange(batch.encodings.getLast(), split, batch.encodings.getLast().length),
+                    batchIds::add);
 
             assertThat(batchIds).as("split at %d", split).containsOnly(batch.id);
         }
@@ -81,14 +116,16 @@ class HistoryCheckerTest {
 
     /** The batch has two records. */
     private ProducedBatch createBatch(int durableCopyCount) {
-        ProducedBatch batch = history.createBatch(stream, 2, 10, 0);
+        ProducedBatch batch = history.createBatch(stream, 2, 10, 0, false);
+        stream.encodeBatch(batch);
+        batch.recordAttempt(1);
         for (int brokerId = 1; brokerId <= durableCopyCount; brokerId++) {
-            history.recordDurableBlock(brokerId, batch.bytes);
+            history.recordDurableBlock(brokerId, batch.encodings.getLast());
         }
         return batch;
     }
 
     private void acknowledgeBatch(ProducedBatch batch, long offset) {
-        history.recordAppendResult(batch, PartitionError.NONE, offset);
+        history.recordProduceResult(batch, Errors.NONE, offset);
     }
 }

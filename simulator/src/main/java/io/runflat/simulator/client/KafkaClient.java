@@ -1,0 +1,100 @@
+package io.runflat.simulator.client;
+
+import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connections, at most one per broker. Connections stay open after an error response. */
+public final class KafkaClient {
+    public static final int NO_BROKER = -1;
+
+    private final SimulatedCluster cluster;
+    private final ClientPolicy policy;
+    private final RandomGenerator random;
+    private final int requestTimeoutMs;
+    private final Map<Integer, KafkaConnection> connections = new TreeMap<>();
+    private final List<Integer> bootstrapBrokerIds;
+    private List<Integer> knownBrokerIds;
+    private Runnable disconnectListener = () -> {};
+
+    public KafkaClient(SimulatedCluster cluster, ClientPolicy policy) {
+        this.cluster = cluster;
+        this.policy = policy;
+        this.random = cluster.getScheduler().createRandom();
+        // A default timeout would keep the client waiting on a paused broker until the faults have ended.
+        this.requestTimeoutMs = cluster.getConfig().scenario().hasSingleFaults()
+                ? policy.getDefaultProduceTimeoutMs()
+                : Randomness.drawLogUniform(random, 300, 3_000);
+        this.bootstrapBrokerIds =
+                cluster.getBrokers().stream().map(SimulatedBroker::getNodeId).toList();
+        this.knownBrokerIds = bootstrapBrokerIds;
+    }
+
+    public ClientPolicy getPolicy() {
+        return policy;
+    }
+
+    public int getRequestTimeoutMs() {
+        return requestTimeoutMs;
+    }
+
+    /** Returns the ID of the connection. {@code callback} receives null after a timeout or a disconnect. */
+    public <R extends ApiMessage> long sendRequest(
+            int brokerId, ApiMessage request, Class<R> responseType, Consumer<@Nullable R> callback) {
+        return sendRequest(brokerId, request, 0, responseType, callback);
+    }
+
+    /** {@code maxWaitMs} is how long the broker may hold the request, and extends the timeout. */
+    public <R extends ApiMessage> long sendRequest(
+            int brokerId, ApiMessage request, int maxWaitMs, Class<R> responseType, Consumer<@Nullable R> callback) {
+        KafkaConnection connection = connections.computeIfAbsent(
+                brokerId, _ -> new KafkaConnection(cluster, brokerId, closed -> removeConnection(brokerId, closed)));
+        connection.sendRequest(
+                request,
+                policy.getVersion(ApiKeys.forId(request.apiKey())),
+                policy.getSocketTimeoutMs(requestTimeoutMs) + maxWaitMs,
+                response -> callback.accept(responseType.cast(response)));
+        return connection.getId();
+    }
+
+    /** Chooses the broker for a request that any broker can answer. */
+    public int chooseBroker() {
+        List<Integer> connectedIds = knownBrokerIds.stream()
+                .filter(brokerId -> connections.containsKey(brokerId)
+                        && connections.get(brokerId).isIdle())
+                .toList();
+        return Randomness.pickElement(
+                random, policy.prefersOpenConnection() && !connectedIds.isEmpty() ? connectedIds : knownBrokerIds);
+    }
+
+    public void closeConnections() {
+        List.copyOf(connections.values()).forEach(KafkaConnection::close);
+    }
+
+    void setKnownBrokerIds(List<Integer> brokerIds) {
+        knownBrokerIds = brokerIds;
+    }
+
+    /** {@code listener} runs after each disconnect that makes this kind of client refresh its metadata. */
+    void setDisconnectListener(Runnable listener) {
+        disconnectListener = listener;
+    }
+
+    private void removeConnection(int brokerId, KafkaConnection connection) {
+        connections.remove(brokerId);
+        if (!connection.isEstablished()) {
+            knownBrokerIds = bootstrapBrokerIds;
+        }
+        if (!connection.isEstablished() || policy.refreshesMetadataAfterDisconnect()) {
+            disconnectListener.run();
+        }
+    }
+}

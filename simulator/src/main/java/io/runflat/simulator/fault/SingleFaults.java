@@ -1,0 +1,83 @@
+package io.runflat.simulator.fault;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.simulator.check.ConvergenceChecker;
+import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.Scenario;
+import io.runflat.simulator.cluster.SimulatedBroker;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.simulator.cluster.SimulatedDisk;
+import io.runflat.simulator.workload.AdminClient;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The faults of a scenario that has one at a time. Each waits until the cluster has recovered from the previous one. */
+final class SingleFaults {
+    private static final Logger LOG = LoggerFactory.getLogger(SingleFaults.class);
+    private static final int MAX_GAP_MS = 1_500;
+
+    private final SimulatedCluster cluster;
+    private final AdminClient admin;
+    private final ConvergenceChecker convergence;
+    private final FaultTimer timer;
+    private final NetworkFaults networkFaults;
+    private final RandomGenerator random;
+    private boolean ended;
+    private boolean diskImpaired;
+
+    SingleFaults(SimulatedCluster cluster, AdminClient admin, ConvergenceChecker convergence, FaultTimer timer) {
+        this.cluster = cluster;
+        this.admin = admin;
+        this.convergence = convergence;
+        this.timer = timer;
+        this.networkFaults = new NetworkFaults(cluster, timer);
+        this.random = cluster.getScheduler().createRandom();
+    }
+
+    void startFaults() {
+        timer.runAtEndOfFaults(() -> ended = true);
+        scheduleNextFault();
+    }
+
+    private void scheduleNextFault() {
+        cluster.getScheduler().scheduleMs(random.nextInt(MAX_GAP_MS / 3, MAX_GAP_MS), () -> {
+            if (ended) {
+                return;
+            }
+            if (diskImpaired
+                    || !admin.isFinished()
+                    || !convergence.findMetadataProblems().isEmpty()) {
+                scheduleNextFault();
+            } else if (cluster.getConfig().scenario() == Scenario.CONTROLLER_ISOLATION) {
+                CodeProbes.recordHit("fault.lasting_controller_isolation");
+                timer.runAtEndOfFaults(networkFaults.isolateBrokerFromControllers());
+            } else {
+                causeHandover();
+                scheduleNextFault();
+            }
+        });
+    }
+
+    private void causeHandover() {
+        CodeProbes.recordHit("fault.single_handover");
+        SimulatedBroker broker = Randomness.pickElement(random, cluster.getBrokers());
+        switch (random.nextInt(5)) {
+            case 0 -> admin.electPreferredLeader();
+            case 1 -> admin.reassignPartition();
+            case 2 -> broker.shutDownGracefully(timer.drawDurationMs());
+            default -> stallDisk(Randomness.pickElement(random, broker.getDisks()));
+        }
+    }
+
+    private void stallDisk(SimulatedDisk disk) {
+        LOG.info("Stalling {}", disk);
+        diskImpaired = true;
+        disk.setStalled(true);
+        timer.scheduleEnd(() -> {
+            LOG.info("The stall of {} ends", disk);
+            diskImpaired = false;
+            disk.setStalled(false);
+        });
+    }
+}

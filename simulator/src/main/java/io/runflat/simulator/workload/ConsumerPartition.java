@@ -1,0 +1,184 @@
+package io.runflat.simulator.workload;
+
+import static io.runflat.simulator.check.Violations.checkPromise;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.PartitionId;
+import io.runflat.simulator.check.CommittedLog;
+import io.runflat.simulator.check.WaitChecker;
+import io.runflat.simulator.client.KafkaClient;
+import io.runflat.simulator.client.TopicMetadata;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
+
+/** The position of a {@link ConsumerClient} in one partition. Now and then it asks for the end offset and seeks back. */
+final class ConsumerPartition {
+    private static final int SEEK_ONE_IN = 60;
+    private static final int NO_EPOCH = -1;
+
+    private final ConsumerClient consumer;
+    private final TopicMetadata metadata;
+    private final int index;
+    private final WaitChecker waitChecker;
+    private PartitionId partitionId;
+    private long offset;
+    private int lastFetchedEpoch = NO_EPOCH;
+    private long retryTimeMs;
+    private boolean outOfRange;
+    private boolean inFlight;
+    private boolean finalFetch;
+    private boolean finished;
+
+    ConsumerPartition(ConsumerClient consumer, int index) {
+        this.consumer = consumer;
+        this.metadata = consumer.metadata;
+        this.index = index;
+        this.waitChecker = new WaitChecker(consumer.cluster, this);
+        this.partitionId = metadata.getPartitionId(index);
+    }
+
+    boolean isFinished() {
+        return finished;
+    }
+
+    /** Returns {@link KafkaClient#NO_BROKER} if the partition cannot be fetched now. May send ListOffsets instead. */
+    int findFetchTarget() {
+        waitChecker.checkWait();
+        int brokerId = metadata.findLeader(index);
+        if (inFlight || brokerId == KafkaClient.NO_BROKER || consumer.scheduler.getNowMs() < retryTimeMs) {
+            return KafkaClient.NO_BROKER;
+        }
+        if (!partitionId.equals(metadata.getPartitionId(index))) {
+            partitionId = metadata.getPartitionId(index);
+            seekTo(0);
+        }
+        if (outOfRange) {
+            listOffset(brokerId, ListOffsetsRequest.EARLIEST_TIMESTAMP, this::seekTo);
+        } else if (!consumer.isFinishing() && consumer.random.nextInt(SEEK_ONE_IN) == 0) {
+            long committedOffset = getLog().getEndOffset();
+            listOffset(brokerId, ListOffsetsRequest.LATEST_TIMESTAMP, endOffset -> {
+                checkPromise(
+                        endOffset >= committedOffset || consumer.history.isTopicRecreated(metadata.getTopicName()),
+                        "P2: %s got end offset %d after offset %d was committed",
+                        this,
+                        endOffset,
+                        committedOffset);
+                seekTo(consumer.random.nextLong(offset + 1));
+            });
+        }
+        return inFlight ? KafkaClient.NO_BROKER : brokerId;
+    }
+
+    FetchPartition startFetch(int maxBytes) {
+        inFlight = true;
+        finalFetch = consumer.isFinishing();
+        return new FetchPartition()
+                .setPartition(index)
+                .setCurrentLeaderEpoch(metadata.getLeaderEpoch(index))
+                .setFetchOffset(offset)
+                .setLastFetchedEpoch(lastFetchedEpoch)
+                .setPartitionMaxBytes(maxBytes);
+    }
+
+    void abortFetch() {
+        inFlight = false;
+        delayRetry();
+    }
+
+    /** {@code result} is null if a fetch session has no change to report. */
+    void completeFetch(@Nullable PartitionData result) {
+        inFlight = false;
+        Errors error = result == null ? Errors.NONE : Errors.forCode(result.errorCode());
+        if (result != null && error == Errors.NONE) {
+            readRecords(result);
+        }
+        if (result == null || error == Errors.NONE) {
+            waitChecker.recordSuccess();
+            finished |= finalFetch && offset >= getLog().getEndOffset();
+        } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+            CodeProbes.recordHit("client.offset_out_of_range");
+            checkPromise(offset < result.logStartOffset(), "P2: %s is out of range: %s", this, result);
+            outOfRange = true;
+        } else if (!metadata.applyHint(
+                index, result.currentLeader().leaderId(), result.currentLeader().leaderEpoch())) {
+            handleError(error);
+        }
+    }
+
+    private void readRecords(PartitionData result) {
+        checkPromise(result.divergingEpoch().epoch() < 0, "P2: %s has diverged: %s", this, result.divergingEpoch());
+        ByteBuf batches = result.records() instanceof MemoryRecords records
+                ? Unpooled.wrappedBuffer(records.buffer())
+                : Unpooled.EMPTY_BUFFER;
+        if (batches.isReadable()) {
+            long highWatermark = result.highWatermark() < 0 ? getLog().getEndOffset() : result.highWatermark();
+            offset = consumer.history.checkFetchedBatches(partitionId, batches, offset, highWatermark);
+            lastFetchedEpoch = getLog().getEpochBefore(offset);
+        }
+    }
+
+    private void listOffset(int brokerId, long timestamp, LongConsumer callback) {
+        inFlight = true;
+        var partition = new ListOffsetsRequestData.ListOffsetsPartition()
+                .setPartitionIndex(index)
+                .setCurrentLeaderEpoch(metadata.getLeaderEpoch(index))
+                .setTimestamp(timestamp);
+        ListOffsetsRequestData request = new ListOffsetsRequestData()
+                .setReplicaId(ListOffsetsRequest.CONSUMER_REPLICA_ID)
+                .setTimeoutMs(consumer.client.getRequestTimeoutMs())
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(metadata.getTopicName())
+                        .setPartitions(List.of(partition))));
+        consumer.client.sendRequest(brokerId, request, ListOffsetsResponseData.class, response -> {
+            inFlight = false;
+            var result = response == null
+                    ? null
+                    : response.topics().getFirst().partitions().getFirst();
+            if (result != null && result.errorCode() == Errors.NONE.code()) {
+                callback.accept(result.offset());
+            } else {
+                handleError(result == null ? Errors.NETWORK_EXCEPTION : Errors.forCode(result.errorCode()));
+            }
+        });
+    }
+
+    private void handleError(Errors error) {
+        checkPromise(error.exception() instanceof RetriableException, "P2: %s got %s", this, error);
+        if (error != Errors.UNKNOWN_LEADER_EPOCH) {
+            metadata.requestRefresh();
+        }
+        delayRetry();
+    }
+
+    /** ListOffsets names no topic ID, so {@code newOffset} can belong to another topic with the same name. */
+    private void seekTo(long newOffset) {
+        offset = Math.min(newOffset, getLog().getEndOffset());
+        lastFetchedEpoch = NO_EPOCH;
+        outOfRange = false;
+    }
+
+    private void delayRetry() {
+        retryTimeMs =
+                consumer.scheduler.getNowMs() + consumer.client.getPolicy().getRetryBackoffMs();
+    }
+
+    private CommittedLog getLog() {
+        return consumer.history.getLog(partitionId);
+    }
+
+    @Override
+    public String toString() {
+        return consumer + "-" + index + " at offset " + offset;
+    }
+}
