@@ -3,18 +3,20 @@ package io.runflat.controller.raft;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.log.MetadataLog.Position;
 
-/** Drops what a restarted member replays, so that the listener's state never regresses. Owned by the controller's loop. */
+/** Drops what a restarted member replays, so that the listener's state never regresses, and joins fragments. Owned by the controller's loop. */
 final class DeduplicatingListener implements MetadataLog.Listener {
     private final MetadataLog.Listener delegate;
     private long deliveredIndex = Position.NONE.index();
+    private EntryFragments fragments = new EntryFragments();
     private long term;
 
     DeduplicatingListener(MetadataLog.Listener delegate) {
         this.delegate = delegate;
     }
 
-    long getDeliveredIndex() {
-        return deliveredIndex;
+    /** Returns whether the state of the delegate is the result of exactly the Raft entries up to {@code position}. */
+    boolean hasStateAt(Position position) {
+        return deliveredIndex == position.index() && !fragments.hasPartialEntry();
     }
 
     /** Reports that the member has left the quorum. */
@@ -23,10 +25,13 @@ final class DeduplicatingListener implements MetadataLog.Listener {
     }
 
     @Override
-    public void onCommit(Position position, byte[] entry) {
+    public void onCommit(Position position, byte[] raftEntry) {
         if (position.index() > deliveredIndex) {
             deliveredIndex = position.index();
-            delegate.onCommit(position, entry);
+            byte[] entry = fragments.addRaftEntry(raftEntry);
+            if (entry != null) {
+ delegate.onCommit(position, entry);
+}
         }
     }
 
@@ -34,6 +39,7 @@ final class DeduplicatingListener implements MetadataLog.Listener {
     public void onSnapshot(Position position, byte[] snapshot) {
         if (position.index() > deliveredIndex) {
             deliveredIndex = position.index();
+            fragments = new EntryFragments();
             delegate.onSnapshot(position, snapshot);
         }
     }

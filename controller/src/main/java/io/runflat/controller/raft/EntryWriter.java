@@ -1,5 +1,6 @@
 package io.runflat.controller.raft;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Submits requests to the local Ratis server in order on its own thread, because Ratis's locks can wait for the disk.
- * That happens only during a term change, so Ratis's limit on pending entries bounds the backlog of a leadership.
+ * It waits for a commit before the pending entries would exceed the byte limit of Ratis.
  */
 final class EntryWriter {
     private static final Logger LOG = LoggerFactory.getLogger(EntryWriter.class);
@@ -30,6 +31,7 @@ final class EntryWriter {
     private final ExecutorService executor;
     private final AtomicBoolean snapshotPending = new AtomicBoolean();
     private long nextCallId;
+    private long bytesSinceWait;
 
     /** Once an entry of a term is refused, no later entry of that term may be appended. */
     private long refusedTerm;
@@ -45,7 +47,11 @@ final class EntryWriter {
     }
 
     void appendEntry(long term, byte[] entry) {
-        submitTask(() -> writeEntry(term, entry));
+        submitTask(() -> {
+ for (byte[] raftEntry : EntryFragments.splitEntry(entry)) {
+ writeEntry(term, raftEntry);
+}
+});
     }
 
     /** Does nothing while an earlier request is pending. */
@@ -71,6 +77,12 @@ final class EntryWriter {
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build());
+        bytesSinceWait += entry.length;
+        if (bytesSinceWait > RatisSettings.MAX_ENTRY_BYTES) {
+            bytesSinceWait = 0;
+            reply = reply.copy().orTimeout(REQUEST_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            var _ = reply.exceptionally(_ -> null).join();
+        }
         // Ratis appends or refuses before it returns. A later failure means that the leadership has ended.
         if (reply.isDone()
                 && (reply.isCompletedExceptionally() || !reply.resultNow().isSuccess())) {

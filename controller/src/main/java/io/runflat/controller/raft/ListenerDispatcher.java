@@ -45,12 +45,12 @@ final class ListenerDispatcher {
         submitEvent(() -> listener.onSnapshot(snapshot.position(), snapshot.state()));
     }
 
-    /** Blocks until the listener has encoded the state at {@code position}, the last delivered entry. Null if the member stops first, or is still replaying what the listener got before a restart. */
+    /** Blocks until the listener has encoded the state at {@code position}, the last delivered entry. Null if the member stops first, is still replaying what the listener got before a restart, or has part of an entry. */
     byte @Nullable [] captureState(Position position) throws InterruptedIOException {
         AtomicReference<byte[]> state = new AtomicReference<>();
         Semaphore completion = new Semaphore(0);
         submitEvent(() -> {
-            if (listener.getDeliveredIndex() == position.index()) {
+            if (listener.hasStateAt(position)) {
                 state.set(listener.createSnapshot());
             }
             completion.release();

@@ -39,11 +39,10 @@ class QuorumReplicationTest {
     void commitsPipelinedEntriesInCallOrderAndDropsThoseOfAnotherTerm() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
             quorum.startAllMembers();
+            long staleTerm = quorum.waitForLeader().getLeadership().term();
+            quorum.killAllMembers();
+            quorum.startAllMembers();
             TestMember leader = quorum.waitForLeader();
-            long staleTerm = leader.getLeadership().term();
-            leader.appendEntry(staleTerm, "oversized", RatisSettings.MAX_ENTRY_BYTES + 2048);
-            leader.appendEntry(staleTerm, "after-refusal", 100);
-            waitUntil("a new term", () -> leader.getLeadership().term() > staleTerm && leader.isLeader());
 
             long term = leader.getLeadership().term();
             List<String> names =
@@ -52,6 +51,23 @@ class QuorumReplicationTest {
             names.forEach(name -> leader.appendEntry(term, name, 100));
             waitUntil("the last entry", () -> leader.getEntries().contains(names.getLast()));
             assertThat(leader.getEntries()).isEqualTo(names);
+        }
+    }
+
+    @Test
+    void commitsAnEntryAboveTheLimitsOfRatis() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember leader = quorum.waitForLeader();
+            leader.appendEntry(leader.getLeadership().term(), "oversized", 100 << 20);
+            waitUntil("the oversized entry", () -> leader.getEntries().contains("oversized"));
+
+            quorum.killAllMembers();
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+            assertThat(quorum.getRunningMembers()).allSatisfy(member -> assertThat(member.getEntries()).containsOnlyOnce("oversized"));
         }
     }
 

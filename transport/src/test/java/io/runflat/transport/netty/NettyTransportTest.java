@@ -228,6 +228,15 @@ class NettyTransportTest {
     }
 
     @Test
+    void oversizedMessageClosesOnlyItsConnection() throws Exception {
+        connect(createTransport(1, 2), "record", opened -> send(opened, new byte[Connection.MAX_MESSAGE_SIZE + 1]));
+        assertThat(clientEvents.closeCause.get()).isEqualTo(CloseCause.FAILED);
+
+        connect(createTransport(1, 2), "record", opened -> send(opened, new byte[] {7}));
+        assertThat(serverEvents.messages.take()).containsExactly(7);
+    }
+
+    @Test
     void closesTheConnectionAfterAChecksumMismatch() throws Exception {
         try (Socket socket = openSocket()) {
             ByteBuf handshake = new Handshake(new ProtocolVersions(1, 1), "cluster", "record").encode(allocator);
