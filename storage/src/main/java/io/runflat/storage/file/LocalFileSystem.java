@@ -1,5 +1,7 @@
 package io.runflat.storage.file;
 
+import java.nio.file.FileSystemException;
+import java.io.InterruptedIOException;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
@@ -26,12 +28,18 @@ public final class LocalFileSystem implements FileSystem {
     private static final OpenOption DIRECT = loadDirectOption();
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalFileSystem.class);
     private static final String DEVICE_ATTRIBUTE = "unix:dev";
+    private static final long RETRY_DELAY_MS = 5;
+    private static final int ATTEMPTS_PER_WARNING = 400;
 
     /** Direct, because JDK 25 leaks its temporary buffers in direct I/O with a heap buffer. */
     private static final ByteBuffer EMPTY_BUFFER =
             Blocks.allocateBuffer(BLOCK_SIZE).slice(0, 0);
 
     private final AtomicBoolean fallbackReported = new AtomicBoolean();
+
+    private interface Opener<T> {
+ T open() throws IOException;
+}
 
     /** The option is exported by {@code jdk.unsupported}, but naming it causes a warning that cannot be suppressed. */
     private static OpenOption loadDirectOption() {
@@ -55,14 +63,46 @@ public final class LocalFileSystem implements FileSystem {
             options.add(StandardOpenOption.DSYNC);
         }
         try {
-            if (!mode.isDirect()) {
-                return new LocalFileHandle(FileChannel.open(file, options), false);
-            }
-            FileChannel direct = tryOpenDirect(file, options);
-            return new LocalFileHandle(direct != null ? direct : openFallback(file, options), direct != null);
+            return openWithRetries(() -> {
+                if (!mode.isDirect()) {
+                    return new LocalFileHandle(FileChannel.open(file, options), false);
+                }
+                FileChannel direct = tryOpenDirect(file, options);
+                return new LocalFileHandle(direct != null ? direct : openFallback(file, new HashSet<>(options)), direct != null);
+            });
         } catch (IOException e) {
             throw translateError(e);
         }
+    }
+
+    /**
+     * Waits while the process or the system is out of file descriptors (EMFILE, ENFILE). That says nothing about the disk, so
+     * callers see a stall and no error.
+     */
+    private static <T> T openWithRetries(Opener<T> opener) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return opener.open();
+            } catch (IOException e) {
+                if (!isOutOfDescriptors(e)) {
+                    throw e;
+                }
+                if (attemptCount % ATTEMPTS_PER_WARNING == 0) {
+                    LOGGER.warn("Waiting for a file descriptor; raise the limit on open files: {}", e.getMessage());
+                }
+            }
+            try {
+                Thread.sleep(RETRY_DELAY_MS);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("Interrupted while waiting for a file descriptor");
+            }
+        }
+    }
+
+    /** The JDK exposes EMFILE and ENFILE only through the C library's message. */
+    private static boolean isOutOfDescriptors(IOException error) {
+        return error instanceof FileSystemException failure && String.valueOf(failure.getReason()).startsWith("Too many open files");
     }
 
     /**
@@ -81,7 +121,7 @@ public final class LocalFileSystem implements FileSystem {
         return channel;
     }
 
-    /** Returns null on any failure. An error that is unrelated to O_DIRECT recurs in the caller's buffered open. */
+    /** Returns null on any failure but a lack of descriptors. Another error that is unrelated to O_DIRECT recurs in the caller's buffered open. */
     private static @Nullable FileChannel tryOpenDirect(Path file, Set<OpenOption> options) throws IOException {
         Set<OpenOption> directOptions = new HashSet<>(options);
         directOptions.add(DIRECT);
@@ -95,6 +135,9 @@ public final class LocalFileSystem implements FileSystem {
             if (channel != null) {
                 channel.close();
             }
+            if (e instanceof IOException failure && isOutOfDescriptors(failure)) {
+ throw failure;
+}
             return null;
         }
     }
@@ -110,7 +153,7 @@ public final class LocalFileSystem implements FileSystem {
 
     @Override
     public List<String> listDirectory(Path directory) throws IOException {
-        try (Stream<Path> entries = Files.list(directory)) {
+        try (Stream<Path> entries = openWithRetries(() -> Files.list(directory))) {
             return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
         }
     }
@@ -137,7 +180,7 @@ public final class LocalFileSystem implements FileSystem {
 
     @Override
     public void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+        try (FileChannel channel = openWithRetries(() -> FileChannel.open(directory, StandardOpenOption.READ))) {
             channel.force(true);
         }
     }
