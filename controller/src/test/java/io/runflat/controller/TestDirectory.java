@@ -8,7 +8,9 @@ import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A directory without logs, whose state the test sets. */
@@ -103,6 +105,9 @@ final class TestDirectory implements DataDirectory {
     public List<PartitionId> getDamagedPartitions() {
         return damagedPartitions;
     }
+
+    @Override
+    public void releaseQuarantinedFiles(Supplier<Set<PartitionId>> unconfirmedPartitions) {}
 
     @Override
     public void recordMetadataVersion(long version) {

@@ -5,7 +5,9 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One recovered entry of {@code log.dirs}, with its own write-ahead log (WAL), memory budget and health. Thread-safe.
@@ -51,6 +53,12 @@ public interface DataDirectory {
 
     /** Stores {@code version} with the next WAL frame, no later than any log operation that follows this call. */
     void recordMetadataVersion(long version);
+
+    /**
+     * Lets the directory delete the files that recovery could not use, unless they may have records of a partition that no
+     * other replica is known to hold. {@code unconfirmedPartitions} runs on an I/O thread, and only if there are such files.
+     */
+    void releaseQuarantinedFiles(Supplier<Set<PartitionId>> unconfirmedPartitions);
 
     /** Returns the logs of one shard. The result belongs to that shard's event loop. */
     LogStore getLogStore(int shardIndex);

@@ -1,6 +1,7 @@
 package io.runflat.storage;
 
 import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,8 +16,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -230,14 +234,59 @@ final class RecoveryTest {
     @Test
     void orphanSegmentsAreDeletedOnlyAfterStart() throws IOException {
         writeBatchesAndLosePower(200);
-        storage.fileSystem.deleteIfExists(CHECKPOINT);
+        Path orphan = SimulatedStorage.PATH.resolve("segments/deleted_0_0123456789abcdef.log");
+        writeBytes(orphan, 0, ByteBuffer.allocate(1));
         storage.openDirectory();
         storage.scheduler.runForMs(1_000);
-        assertThat(storage.listFiles(".log")).isNotEmpty();
+        assertThat(storage.listFiles(".log")).contains(orphan);
 
         storage.scheduler.runUntilComplete(storage.directory.start(SimulatedStorage.FORMATION_ID));
         storage.scheduler.runForMs(1_000);
-        assertThat(storage.listFiles(".log")).isEmpty();
+        assertThat(storage.listFiles(".log")).doesNotContain(orphan);
+    }
+
+    @Test
+    void unreadableStateIsKeptUntilItsPartitionsAreConfirmed() throws IOException {
+        List<TestBatch> batches = new ArrayList<>(storage.appendCommittedBatches(storage.createLog(1), 200, 3_000));
+        batches.addAll(writeBatchesAndLosePower(200));
+        storage.fileSystem.corruptByte(CHECKPOINT, 0);
+        storage.startDirectory();
+        storage.appendCommittedBatches(storage.createLog(2), 2_000, 500);
+        storage.restartAfterPowerLoss();
+
+        releaseQuarantine(0, 1);
+        String content = readQuarantine();
+        assertThat(batches).allMatch(batch -> content.contains(new String(batch.toBytes(), ISO_8859_1)));
+
+        releaseQuarantine(1);
+        assertThat(listQuarantine())
+                .noneMatch(file -> file.toString().contains(SimulatedStorage.getPartitionId(0) + "_"))
+                .anyMatch(file -> file.toString().contains(SimulatedStorage.getPartitionId(1) + "_"))
+                .anyMatch(file -> file.endsWith("checkpoint"));
+
+        releaseQuarantine();
+        assertThat(listQuarantine()).isEmpty();
+    }
+
+    private void releaseQuarantine(int... unconfirmedIndexes) {
+        storage.directory.releaseQuarantinedFiles(() -> IntStream.of(unconfirmedIndexes)
+                .mapToObj(SimulatedStorage::getPartitionId)
+                .collect(Collectors.toSet()));
+        storage.scheduler.runForMs(1_000);
+    }
+
+    private List<Path> listQuarantine() {
+        return storage.listFiles("").stream()
+                .filter(file -> file.startsWith(SimulatedStorage.PATH.resolve("quarantine")))
+                .toList();
+    }
+
+    private String readQuarantine() throws IOException {
+        StringBuilder content = new StringBuilder();
+        for (Path file : listQuarantine()) {
+            content.append(new String(readFile(file), ISO_8859_1));
+        }
+        return content.toString();
     }
 
     /** No bit flip in these files may cost a batch without also changing the ID. */

@@ -30,8 +30,8 @@ final class DeduplicatingListener implements MetadataLog.Listener {
             deliveredIndex = position.index();
             byte[] entry = fragments.addRaftEntry(raftEntry);
             if (entry != null) {
- delegate.onCommit(position, entry);
-}
+                delegate.onCommit(position, entry);
+            }
         }
     }
 

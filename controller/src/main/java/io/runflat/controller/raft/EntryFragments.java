@@ -1,10 +1,10 @@
 package io.runflat.controller.raft;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries an entry above {@link RatisSettings#MAX_ENTRY_BYTES} as consecutive Raft entries. It is delivered at the position of
@@ -47,7 +47,8 @@ final class EntryFragments {
         int index = fragment.getInt();
         ByteBuffer entry = index == 0 ? ByteBuffer.allocate(entryBytes) : previous;
         if (entry == null || entry.position() != index) {
-            throw new IllegalStateException("Fragment at index " + index + " of a metadata entry does not follow its predecessor");
+            throw new IllegalStateException(
+                    "Fragment at index " + index + " of a metadata entry does not follow its predecessor");
         }
         if (entry.put(fragment).hasRemaining()) {
             partialEntry = entry;
@@ -58,10 +59,16 @@ final class EntryFragments {
 
     private static byte[] createFragment(byte[] entry, int index) {
         int length = Math.min(FRAGMENT_BYTES, entry.length - index);
-        return ByteBuffer.allocate(HEADER_BYTES + length).put(MARKER).putInt(entry.length).putInt(index).put(entry, index, length).array();
+        return ByteBuffer.allocate(HEADER_BYTES + length)
+                .put(MARKER)
+                .putInt(entry.length)
+                .putInt(index)
+                .put(entry, index, length)
+                .array();
     }
 
     private static boolean isFragment(byte[] raftEntry) {
-        return raftEntry.length >= MARKER.length && Arrays.equals(raftEntry, 0, MARKER.length, MARKER, 0, MARKER.length);
+        return raftEntry.length >= MARKER.length
+                && Arrays.equals(raftEntry, 0, MARKER.length, MARKER, 0, MARKER.length);
     }
 }

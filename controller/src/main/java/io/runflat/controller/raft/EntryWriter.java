@@ -1,10 +1,10 @@
 package io.runflat.controller.raft;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -48,10 +48,10 @@ final class EntryWriter {
 
     void appendEntry(long term, byte[] entry) {
         submitTask(() -> {
- for (byte[] raftEntry : EntryFragments.splitEntry(entry)) {
- writeEntry(term, raftEntry);
-}
-});
+            for (byte[] raftEntry : EntryFragments.splitEntry(entry)) {
+                writeEntry(term, raftEntry);
+            }
+        });
     }
 
     /** Does nothing while an earlier request is pending. */

@@ -1,9 +1,10 @@
 package io.runflat.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 class EntryFragmentsTest {
     private final EntryFragments fragments = new EntryFragments();

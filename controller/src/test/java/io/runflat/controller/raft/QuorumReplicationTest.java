@@ -67,7 +67,8 @@ class QuorumReplicationTest {
             quorum.startAllMembers();
             quorum.commitEntries(1);
             quorum.assertConvergence();
-            assertThat(quorum.getRunningMembers()).allSatisfy(member -> assertThat(member.getEntries()).containsOnlyOnce("oversized"));
+            assertThat(quorum.getRunningMembers())
+                    .allSatisfy(member -> assertThat(member.getEntries()).containsOnlyOnce("oversized"));
         }
     }
 

@@ -106,6 +106,7 @@ final class ReplicaShard implements Shard {
         if (replicasRemoved) {
             logs.deleteLogs(partitionId -> !isAssigned(image.findPartition(partitionId)));
         }
+        logs.releaseQuarantinedFiles(image);
         if (BrokerChanges.affectReplication(previous, image)) {
             for (Replica replica : replicas.values()) {
                 Leader leader = replica.findLeader();

@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -57,6 +58,16 @@ final class ShardLogs {
         LogStore store = directory.getLogStore(shardIndex);
         PartitionLog log = store.findLog(partitionId);
         return new ReplicaState(shard, directory, store, log != null ? log : store.createLog(partitionId), topic);
+    }
+
+    /** The first shard acts for the whole broker. */
+    void releaseQuarantinedFiles(ClusterImage image) {
+        if (shardIndex == 0) {
+            List<DirectoryId> directoryIds =
+                    directories.stream().map(DataDirectory::getId).toList();
+            directories.forEach(directory -> directory.releaseQuarantinedFiles(
+                    () -> QuarantineRelease.findUnconfirmedPartitions(image, shard.getBrokerId(), directoryIds)));
+        }
     }
 
     void deleteLogs(Predicate<PartitionId> condition) {

@@ -55,15 +55,28 @@ public final class CheckpointWriter implements Closeable {
         }
     }
 
+    public static Path getCheckpointPath(DirectoryContext context) {
+        return context.path().resolve(CheckpointFormat.FILE_NAME);
+    }
+
     /** Requires that the segments of all images are durable. */
     public void commitCheckpoint(CheckpointSummary summary) throws IOException {
+        finishFile(summary);
+        replaceCheckpoint();
+    }
+
+    /** The first step of {@link #commitCheckpoint}, which recovery does not see. */
+    public void finishFile(CheckpointSummary summary) throws IOException {
         writeRecord(
                 CheckpointFormat.SUMMARY,
                 summary.encodeSummary(Unpooled.buffer()).nioBuffer());
         output.finishWriting((byte) 0);
         file.sync();
-        context.fileSystem()
-                .renameFile(getTemporaryPath(context), context.path().resolve(CheckpointFormat.FILE_NAME));
+    }
+
+    /** The second step of {@link #commitCheckpoint}. */
+    public void replaceCheckpoint() throws IOException {
+        context.fileSystem().renameFile(getTemporaryPath(context), getCheckpointPath(context));
         context.fileSystem().syncDirectory(context.path());
     }
 

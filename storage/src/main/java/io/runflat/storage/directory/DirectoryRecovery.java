@@ -34,10 +34,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +67,7 @@ public final class DirectoryRecovery {
     private final SegmentFiles segmentFiles;
     private final SegmentWriter segmentWriter;
     private final LogReplayer replayer;
+    private final Quarantine quarantine;
     private long highestLogId;
     private long metadataVersion;
 
@@ -81,6 +82,7 @@ public final class DirectoryRecovery {
         this.shardLoops = shardLoops;
         this.ioLoops = ioLoops;
         this.random = random;
+        this.quarantine = new Quarantine(context);
         this.budget = new MemoryBudget(context.config().memory(), allocator, shardLoops.size());
         this.segmentFiles = new SegmentFiles(context, random.nextLong());
         this.segmentWriter = new SegmentWriter(context, segmentFiles);
@@ -153,6 +155,10 @@ public final class DirectoryRecovery {
         WalRecovery wal = replay.wal();
         highestLogId = Math.max(replayer.getHighestLogId(), summary == null ? 0 : summary.highestLogId());
         metadataVersion = Math.max(wal.getMetadataVersion(), summary == null ? 0 : summary.metadataVersion());
+        SegmentFiles.Listing listing = segmentFiles.recoverSegments(replayer.getLogs().stream()
+                .flatMap(log -> log.getSegments().stream())
+                .toList());
+        listing.missingSegments().forEach(replayer::recordMissingSegment);
 
         if (summary == null || !replay.isIdentityIntact() || !replay.isCheckpointIntact() || !replay.isWalIntact()) {
             if (replay.isIdentityIntact() || summary != null || wal.getFileCount() > 0) {
@@ -164,21 +170,23 @@ public final class DirectoryRecovery {
                         replay.isCheckpointIntact(),
                         replay.isWalIntact());
             }
+            List<Path> unusedFiles = new ArrayList<>(listing.orphanFiles());
+            unusedFiles.addAll(wal.discardFrames(
+                    summary == null ? 1 : summary.replayStart().sequence()));
             // The ID changes first, because the new checkpoint erases the evidence of the loss.
             identity = identity.withDirectoryId(DirectoryId.generate(random))
                     .withWalFileCount(wal.getFileCount())
                     .withCurrentFormatVersion();
             identity.writeIdentity(context);
-            wal.discardFrames();
-            writeCheckpoint(identity, wal);
-        } else {
-            segmentFiles.getSharedFiles().setRange(summary.sharedFiles());
+            writeCheckpoint(identity, wal, unusedFiles);
+            return assembleDirectory(lock, identity, wal, List.of());
         }
-        return assembleDirectory(lock, identity, wal);
+        segmentFiles.getSharedFiles().setRange(summary.sharedFiles());
+        return assembleDirectory(lock, identity, wal, listing.orphanFiles());
     }
 
     private Identity recreateIdentity(@Nullable CheckpointSummary summary) throws IOException {
-        int sharedEndIndex = Math.max(0, listSharedIndexes().getMax() + 1);
+        int sharedEndIndex = Math.max(0, listSharedIndexes().max().orElse(-1) + 1);
         if (summary == null) {
             return new Identity(
                     DirectoryId.NONE,
@@ -194,18 +202,23 @@ public final class DirectoryRecovery {
     }
 
     /** Only for a damaged directory, since a large one has a million shared files. */
-    private IntSummaryStatistics listSharedIndexes() throws IOException {
+    private IntStream listSharedIndexes() throws IOException {
         return fileSystem.listDirectory(context.path().resolve(WalFile.SHARED_DIRECTORY_NAME)).stream()
                 .mapToInt(WalFile::parseSharedIndex)
-                .filter(index -> index >= 0)
-                .summaryStatistics();
+                .filter(index -> index >= 0);
     }
 
-    private void writeCheckpoint(Identity identity, WalRecovery wal) throws IOException {
+    /** Moves what the new checkpoint makes unreachable into quarantine: {@code unusedFiles}, shared files and its predecessor. */
+    private void writeCheckpoint(Identity identity, WalRecovery wal, List<Path> unusedFiles) throws IOException {
         segmentFiles.syncFiles(segmentFiles.getUnsyncedFiles());
         segmentFiles.syncDirectory();
         int endIndex = identity.sharedEndIndex();
-        SharedFileRange range = new SharedFileRange(Math.min(listSharedIndexes().getMin(), endIndex), endIndex);
+        int oldestIndex = Math.min(segmentFiles.getSharedFiles().findFirstReferencedIndex(), endIndex);
+        listSharedIndexes()
+                .filter(index -> index < oldestIndex)
+                .forEach(index -> unusedFiles.add(context.path().resolve(WalFile.getSharedPath(index))));
+        unusedFiles.add(CheckpointWriter.getCheckpointPath(context));
+        SharedFileRange range = new SharedFileRange(oldestIndex, endIndex);
         segmentFiles.getSharedFiles().setRange(range);
         try (CheckpointWriter writer = new CheckpointWriter(
                 context, Blocks.allocateBuffer(context.config().segments().ioBytes()))) {
@@ -216,18 +229,17 @@ public final class DirectoryRecovery {
                     replayer.getMemories().get(shard).unpinRuns(image.unflushedRuns());
                 }
             }
-            writer.commitCheckpoint(new CheckpointSummary(
+            writer.finishFile(new CheckpointSummary(
                     wal.getCursor(), range, highestLogId, metadataVersion, identity.formationId(), identity.walSalt()));
+            // After a crash between these steps, the next recovery finds no log and moves the remaining files too.
+            quarantine.moveFiles(identity.directoryId(), unusedFiles);
+            writer.replaceCheckpoint();
         }
     }
 
-    private DataDirectory assembleDirectory(FileHandle lock, Identity identity, WalRecovery wal) throws IOException {
-        List<Path> orphanFiles = new ArrayList<>(wal.getUnusableFiles());
-        SegmentFiles.Listing listing = segmentFiles.recoverSegments(replayer.getLogs().stream()
-                .flatMap(log -> log.getSegments().stream())
-                .toList());
-        orphanFiles.addAll(listing.orphanFiles());
-        listing.missingSegments().forEach(replayer::recordMissingSegment);
+    private DataDirectory assembleDirectory(FileHandle lock, Identity identity, WalRecovery wal, List<Path> orphanFiles)
+            throws IOException {
+        quarantine.loadFiles();
         WalFilePool walFiles = wal.createFilePool();
         DirectoryServices services = new DirectoryServices(
                 context,
@@ -252,6 +264,6 @@ public final class DirectoryRecovery {
                     replayer.getLogsOfShard(shard)));
         }
         HealthMonitor monitor = new HealthMonitor(services, shardLoops.getFirst(), stores, budget);
-        return new RecoveredDirectory(services, stores, monitor, lock, identity, random, orphanFiles);
+        return new RecoveredDirectory(services, stores, monitor, lock, identity, random, orphanFiles, quarantine);
     }
 }

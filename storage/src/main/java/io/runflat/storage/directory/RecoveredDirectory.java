@@ -25,8 +25,10 @@ import io.runflat.storage.wal.WalFilePreparer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class RecoveredDirectory implements DataDirectory {
     private final FileHandle lock;
     private final RandomGenerator random;
     private final List<Path> orphanFiles;
+    private final Quarantine quarantine;
     private final Checkpointer checkpointer;
     private final WalFilePreparer walFilePreparer;
     private final SharedFilePreparer sharedFilePreparer;
@@ -55,7 +58,8 @@ final class RecoveredDirectory implements DataDirectory {
             FileHandle lock,
             Identity identity,
             RandomGenerator random,
-            List<Path> orphanFiles) {
+            List<Path> orphanFiles,
+            Quarantine quarantine) {
         this.services = services;
         this.context = services.context();
         this.stores = stores;
@@ -64,6 +68,7 @@ final class RecoveredDirectory implements DataDirectory {
         this.identity = identity;
         this.random = random;
         this.orphanFiles = orphanFiles;
+        this.quarantine = quarantine;
         this.lastRewriteMs = context.clock().getMonotonicMs();
         this.checkpointer = new Checkpointer(services, stores, this::createSummary);
         this.walFilePreparer =
@@ -128,6 +133,11 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public void recordMetadataVersion(long version) {
         services.walWriter().recordMetadataVersion(version);
+    }
+
+    @Override
+    public void releaseQuarantinedFiles(Supplier<Set<PartitionId>> unconfirmedPartitions) {
+        quarantine.requestRelease(unconfirmedPartitions);
     }
 
     @Override
@@ -200,6 +210,7 @@ final class RecoveredDirectory implements DataDirectory {
 
     private void runMaintenance() throws IOException {
         checkFreeSpace();
+        services.segmentFiles().deleteFiles(quarantine.takeReleasedPaths());
         segmentCopier.collectGarbage();
         maintainWal();
         rewriteRecoveryFilesIfDue();

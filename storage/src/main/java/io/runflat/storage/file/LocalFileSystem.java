@@ -1,14 +1,14 @@
 package io.runflat.storage.file;
 
-import java.nio.file.FileSystemException;
-import java.io.InterruptedIOException;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -38,8 +38,8 @@ public final class LocalFileSystem implements FileSystem {
     private final AtomicBoolean fallbackReported = new AtomicBoolean();
 
     private interface Opener<T> {
- T open() throws IOException;
-}
+        T open() throws IOException;
+    }
 
     /** The option is exported by {@code jdk.unsupported}, but naming it causes a warning that cannot be suppressed. */
     private static OpenOption loadDirectOption() {
@@ -68,7 +68,8 @@ public final class LocalFileSystem implements FileSystem {
                     return new LocalFileHandle(FileChannel.open(file, options), false);
                 }
                 FileChannel direct = tryOpenDirect(file, options);
-                return new LocalFileHandle(direct != null ? direct : openFallback(file, new HashSet<>(options)), direct != null);
+                return new LocalFileHandle(
+                        direct != null ? direct : openFallback(file, new HashSet<>(options)), direct != null);
             });
         } catch (IOException e) {
             throw translateError(e);
@@ -102,7 +103,8 @@ public final class LocalFileSystem implements FileSystem {
 
     /** The JDK exposes EMFILE and ENFILE only through the C library's message. */
     private static boolean isOutOfDescriptors(IOException error) {
-        return error instanceof FileSystemException failure && String.valueOf(failure.getReason()).startsWith("Too many open files");
+        return error instanceof FileSystemException failure
+                && String.valueOf(failure.getReason()).startsWith("Too many open files");
     }
 
     /**
@@ -136,8 +138,8 @@ public final class LocalFileSystem implements FileSystem {
                 channel.close();
             }
             if (e instanceof IOException failure && isOutOfDescriptors(failure)) {
- throw failure;
-}
+                throw failure;
+            }
             return null;
         }
     }

@@ -44,6 +44,13 @@ public final class SharedFiles {
         return new SharedFileRange(oldestIndex, nextFirstLiveIndex);
     }
 
+    /** Returns {@link Integer#MAX_VALUE} if no segment refers to a shared file. */
+    public int findFirstReferencedIndex() {
+        return dependentSegments.isEmpty()
+                ? Integer.MAX_VALUE
+                : dependentSegments.firstKey().firstSharedIndex();
+    }
+
     /** The most that copies can add to the disk usage before they let a shared file be deleted. */
     public long getCopyReserveBytes() {
         return Math.min(referencedBytes, getSpanBytes());
@@ -101,9 +108,7 @@ public final class SharedFiles {
     }
 
     private boolean hasUnusedFile() {
-        return oldestIndex < firstLiveIndex
-                && (dependentSegments.isEmpty()
-                        || oldestIndex < dependentSegments.firstKey().firstSharedIndex());
+        return oldestIndex < Math.min(firstLiveIndex, findFirstReferencedIndex());
     }
 
     private long getSpanBytes() {

@@ -93,10 +93,6 @@ public final class WalRecovery {
         return sharedFileLost || !unusableFiles.isEmpty();
     }
 
-    public List<Path> getUnusableFiles() {
-        return unusableFiles;
-    }
-
     /** The location of the next frame to write. */
     public WalCursor getCursor() {
         return cursor;
@@ -130,19 +126,34 @@ public final class WalRecovery {
     }
 
     /**
-     * Frees the recycled files, retires the shared ones, and continues above every sequence that they can contain. A
-     * checkpoint must follow.
+     * Retires the shared files, and continues above every sequence that any file can contain. A checkpoint must follow.
+     *
+     * @param firstNeededSequence the start of replay, or 1 if it is not known
+     * @return the unusable files, and the recycled files that may have frames from that sequence on. They are not reused
      */
-    public void discardFrames() {
+    public List<Path> discardFrames(long firstNeededSequence) {
         long sequence = cursor.sequence();
         long blockCount = 0;
         for (Map.Entry<WalFile, Long> entry : firstSequences.entrySet()) {
             sequence = Math.max(sequence, entry.getValue());
             blockCount += entry.getKey().sizeBytes() / BLOCK_SIZE;
         }
+        List<Path> retiredFiles = new ArrayList<>(unusableFiles);
+        for (Map.Entry<WalFile, Long> entry : List.copyOf(firstSequences.entrySet())) {
+            WalFile file = entry.getKey();
+            boolean mayBeNeeded = liveFiles.contains(file)
+                    || entry.getValue() == DAMAGED_FIRST_BLOCK
+                    || entry.getValue() >= firstNeededSequence;
+            if (file.shared() || mayBeNeeded) {
+                firstSequences.remove(file);
+            }
+            if (!file.shared() && mayBeNeeded) {
+                retiredFiles.add(context.path().resolve(file.getRelativePath()));
+            }
+        }
         cursor = WalCursor.beforeAnyFile(sequence + blockCount);
         liveFiles.clear();
-        firstSequences.keySet().removeIf(WalFile::shared);
+        return retiredFiles;
     }
 
     public WalFilePool createFilePool() {

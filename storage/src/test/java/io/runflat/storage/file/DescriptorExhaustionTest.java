@@ -1,18 +1,19 @@
 package io.runflat.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.file.FileSystem.OpenMode;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.concurrent.FutureTask;
-import io.runflat.common.file.FileSystem.OpenMode;
 
 /** Runs {@link #main} in a JVM with a low limit on open files. */
 class DescriptorExhaustionTest {
@@ -20,10 +21,15 @@ class DescriptorExhaustionTest {
     @Timeout(60)
     void operationsWaitForAFreeDescriptor(@TempDir Path directory) throws Exception {
         Process child = new ProcessBuilder(
-                        "sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh",
+                        "sh",
+                        "-c",
+                        "ulimit -n 256 && exec \"$@\"",
+                        "sh",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp", System.getProperty("java.class.path"),
-                        DescriptorExhaustionTest.class.getName(), directory.toString())
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        DescriptorExhaustionTest.class.getName(),
+                        directory.toString())
                 .redirectErrorStream(true)
                 .start();
         try {

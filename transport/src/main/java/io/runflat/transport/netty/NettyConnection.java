@@ -100,7 +100,10 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
         if (closed) {
             message.release();
         } else if (message.readableBytes() > MAX_MESSAGE_SIZE) {
-            LOG.error("Closing a connection: a message of {} bytes exceeds the limit of {} bytes", message.readableBytes(), MAX_MESSAGE_SIZE);
+            LOG.error(
+                    "Closing a connection: a message of {} bytes exceeds the limit of {} bytes",
+                    message.readableBytes(),
+                    MAX_MESSAGE_SIZE);
             message.release();
             failConnection(CloseCause.FAILED);
         } else if (channel != null) {

@@ -1,0 +1,48 @@
+package io.runflat.replication.shard;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides which partitions may have their last copy among the files that a directory's recovery could not use. */
+final class QuarantineRelease {
+    private QuarantineRelease() {}
+
+    static Set<PartitionId> findUnconfirmedPartitions(
+            ClusterImage image, int brokerId, List<DirectoryId> directoryIds) {
+        Set<PartitionId> unconfirmed = new HashSet<>();
+        for (TopicInfo topic : image.topics().values()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                PartitionInfo info = topic.partitions().get(index);
+                PartitionId partitionId = new PartitionId(topic.id(), index);
+                if (info.replicas().contains(brokerId)
+                        && !(isReadmitted(info, brokerId, directoryIds) && hasWholeLeader(image, partitionId, info))) {
+                    unconfirmed.add(partitionId);
+                }
+            }
+        }
+        return unconfirmed;
+    }
+
+    /**
+     * A damaged directory has a new ID, so an admission with it shows that a leader ran after the damage. The ISR alone does
+     * not: its members may have crashed with the same damage and not be fenced yet.
+     */
+    private static boolean isReadmitted(PartitionInfo info, int brokerId, List<DirectoryId> directoryIds) {
+        return info.isr().contains(brokerId) && directoryIds.contains(info.getDirectoryId(brokerId));
+    }
+
+    private static boolean hasWholeLeader(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
+        BrokerInfo leader = image.brokers().get(info.leader());
+        return leader != null
+                && info.forcedElectionEpoch() < 0
+                && info.isComplete(info.leader())
+                && !leader.hasDamagedReplica(partitionId);
+    }
+}
