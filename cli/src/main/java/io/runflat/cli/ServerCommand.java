@@ -76,10 +76,10 @@ final class ServerCommand implements Callable<Integer> {
     }
 
     /** Does not return: the process ends in {@link #exitProcess} or {@link FatalErrors}. */
-    private static void runNode(NodeConfig config) throws InterruptedException {
+    private void runNode(NodeConfig config) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(FatalErrors::haltProcess);
         try {
-            NodeProcess process = NodeProcess.create(config, ServerCommand::exitWithError);
+            NodeProcess process = NodeProcess.create(configFile, config, ServerCommand::exitWithError);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(process), "shutdown"));
             process.start();
         } catch (IOException e) {

@@ -276,6 +276,6 @@ final class ActiveController {
                 writer.getCommittedVersion(),
                 config.voters(),
                 brokers.describeSessions(),
-                config.placementWidth());
+                config.placementWidth(), writer.getMatchIndexes());
     }
 }

@@ -119,7 +119,7 @@ public final class ControllerClient implements ControllerChannel {
         if (selection != null) {
             LOG.info("Controller {} at {} is active", selection.nodeId(), selection.endpoint());
             link = new ControllerLink(
-                    transport, loop, selection.endpoint(), ControllerServices.REQUESTS, new LinkListener());
+                    transport, loop, selection::endpoint, ControllerServices.REQUESTS, new LinkListener());
             link.connect();
         }
     }

@@ -1,5 +1,7 @@
 package io.runflat.controller.client;
 
+import java.util.function.Supplier;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
@@ -32,7 +34,7 @@ final class ControllerLink {
 
     private final Transport transport;
     private final EventLoop loop;
-    private final Endpoint endpoint;
+    private final Supplier<Endpoint> endpoint;
     private final String serviceName;
     private final Listener listener;
     private @Nullable Connection connection;
@@ -40,7 +42,7 @@ final class ControllerLink {
     private long silenceMs;
     private long silenceTimeoutMs = MIN_SILENCE_TIMEOUT_MS;
 
-    ControllerLink(Transport transport, EventLoop loop, Endpoint endpoint, String serviceName, Listener listener) {
+    ControllerLink(Transport transport, EventLoop loop, Supplier<Endpoint> endpoint, String serviceName, Listener listener) {
         this.transport = transport;
         this.loop = loop;
         this.endpoint = endpoint;
@@ -50,7 +52,7 @@ final class ControllerLink {
 
     void connect() {
         silenceMs = 0;
-        connection = transport.connect(endpoint, serviceName, loop, new ConnectionListener() {
+        connection = transport.connect(endpoint.get(), serviceName, loop, new ConnectionListener() {
             @Override
             public void onConnected() {
                 connected = true;

@@ -1,5 +1,9 @@
 package io.runflat.controller.client;
 
+import java.util.stream.Stream;
+
+import java.util.Map;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
@@ -114,7 +118,12 @@ final class ControllerLocator {
 
     private final class Voter implements ControllerLink.Listener {
         private final int nodeId;
-        private final Endpoint endpoint;
+        private final Endpoint configuredEndpoint;
+        private Endpoint endpoint;
+        /** Where this controller last said that it reaches each member. */
+        private Map<Integer, Endpoint> announcedEndpoints = Map.of();
+
+        private int attemptCount;
         private final ControllerLink link;
 
         /** Present while this controller claims to be active and is acceptable. */
@@ -122,8 +131,20 @@ final class ControllerLocator {
 
         Voter(int nodeId, Endpoint endpoint, Transport transport) {
             this.nodeId = nodeId;
+            this.configuredEndpoint = endpoint;
             this.endpoint = endpoint;
-            this.link = new ControllerLink(transport, loop, endpoint, ControllerServices.HEARTBEATS, this);
+            this.link = new ControllerLink(transport, loop, this::selectEndpoint, ControllerServices.HEARTBEATS, this);
+        }
+
+        /** The controller may have moved, so attempts rotate through its configured and announced addresses. */
+        private Endpoint selectEndpoint() {
+            List<Endpoint> candidates = Stream.concat(
+                            Stream.of(configuredEndpoint),
+                            voters.stream().map(voter -> voter.announcedEndpoints.get(nodeId)).filter(Objects::nonNull))
+                    .distinct()
+                    .toList();
+            endpoint = candidates.get(Math.floorMod(attemptCount++, candidates.size()));
+            return endpoint;
         }
 
         void sendHeartbeat() {
@@ -140,6 +161,7 @@ final class ControllerLocator {
         @Override
         public void onMessage(ByteBuf message) {
             ControllerStatus status = ControllerStatus.CODEC.decode(message);
+            announcedEndpoints = Objects.requireNonNullElse(status.voters(), Map.of());
             member.onControllerStatus(nodeId, status);
             boolean accepted =
                     status.role() != ControllerStatus.Role.STANDBY && member.acceptController(nodeId, status);

@@ -1,5 +1,7 @@
 package io.runflat.controller.log;
 
+import java.util.Map;
+
 /** A consensus-replicated log of opaque entries. Every call and callback happens on the controller's event loop. */
 public interface MetadataLog {
     int NO_LEADER = -1;
@@ -37,6 +39,11 @@ public interface MetadataLog {
      * account for all committed entries waits for such reports and supports no candidate below them.
      */
     void addBrokerWitness(int brokerId, Position position);
+
+    /** On the leader, the last index that each member is known to hold, by node ID. It is -1 before a member has answered. */
+    default Map<Integer, Long> getMatchIndexes() {
+        return Map.of();
+    }
 
     void close();
 }

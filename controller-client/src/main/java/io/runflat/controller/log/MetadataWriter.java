@@ -1,5 +1,7 @@
 package io.runflat.controller.log;
 
+import java.util.Map;
+
 import io.runflat.common.EventLoop;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
@@ -92,5 +94,10 @@ public final class MetadataWriter {
 
     public void close() {
         closed = true;
+    }
+
+    /** See {@link MetadataLog#getMatchIndexes}. */
+    public Map<Integer, Long> getMatchIndexes() {
+        return log.getMatchIndexes();
     }
 }

@@ -1,5 +1,9 @@
 package io.runflat.controller.protocol;
 
+import io.runflat.common.Endpoint;
+
+import java.util.Map;
+
 import io.runflat.common.codec.MessageCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param formationId 0 before the cluster has formed
  * @param lease present in the active controller's response to a broker's heartbeat
  * @param clockReading present in every response to a heartbeat, from protocol version 2
+ * @param voters where this controller reaches each member, so that clients follow one that has moved; from protocol version 2
  */
 public record ControllerStatus(
         Role role,
@@ -17,7 +22,8 @@ public record ControllerStatus(
         long formationId,
         long metadataVersion,
         @Nullable Lease lease,
-        @Nullable ClockReading clockReading) {
+        @Nullable ClockReading clockReading,
+        @Nullable Map<Integer, Endpoint> voters) {
     public static final MessageCodec<ControllerStatus> CODEC = MessageCodec.create(ControllerStatus.class);
 
     public enum Role {
@@ -37,10 +43,10 @@ public record ControllerStatus(
     public record ClockReading(long wallClockMs, long requestTimeNanos) {}
 
     public ControllerStatus addLease(Lease newLease) {
-        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, newLease, clockReading);
+        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, newLease, clockReading, voters);
     }
 
     public ControllerStatus addClockReading(ClockReading reading) {
-        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, lease, reading);
+        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, lease, reading, voters);
     }
 }

@@ -1,5 +1,7 @@
 package io.runflat.controller.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 import io.runflat.common.Endpoint;
 import io.runflat.common.codec.WireTag;
 import java.util.List;
@@ -21,10 +23,11 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
             long metadataVersion,
             Map<Integer, Endpoint> voters,
             List<BrokerSession> brokers,
-            int placementWidth) {}
+            int placementWidth,
+            @Nullable Map<Integer, Long> matchIndexes) {}
 
     @Override
     public Response createErrorResponse(ControllerError error) {
-        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0);
+        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null);
     }
 }

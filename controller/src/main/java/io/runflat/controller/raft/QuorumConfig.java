@@ -10,12 +10,12 @@ import java.util.TreeMap;
 /**
  * The static membership of the controller quorum, as seen by the member {@code nodeId}.
  *
- * @param voters the endpoint of each member by node ID, including this one; only the endpoints may ever change
+ * @param voters the endpoint of each member by node ID, including this one; a live view, in which only the endpoints may change
  * @param directory holds this member's log and snapshots
  */
 public record QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory) {
     public QuorumConfig {
-        voters = Collections.unmodifiableMap(new TreeMap<>(voters));
+        voters = Collections.unmodifiableMap(voters);
         directory = directory.toAbsolutePath().normalize();
         if (!voters.containsKey(nodeId)) {
             throw new IllegalArgumentException(
@@ -24,10 +24,10 @@ public record QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> 
     }
 
     List<Integer> getPeerIds() {
-        return voters.keySet().stream().filter(id -> id != nodeId).toList();
+        return voters.keySet().stream().filter(id -> id != nodeId).sorted().toList();
     }
 
     QuorumIdentity getIdentity() {
-        return new QuorumIdentity(clusterId, List.copyOf(voters.keySet()));
+        return new QuorumIdentity(clusterId, voters.keySet().stream().sorted().toList());
     }
 }

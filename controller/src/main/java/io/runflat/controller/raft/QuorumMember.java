@@ -1,5 +1,9 @@
 package io.runflat.controller.raft;
 
+import java.util.TreeMap;
+
+import java.util.Map;
+
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
@@ -51,6 +55,7 @@ final class QuorumMember {
         throw new IOException("The member is waiting for the status of its peers");
     };
     private volatile @Nullable EntryWriter writer;
+    private volatile Map<Integer, Long> matchIndexes = Map.of();
     private boolean caughtUp;
 
     QuorumMember(
@@ -81,6 +86,11 @@ final class QuorumMember {
         if (currentWriter != null) {
             currentWriter.appendEntry(term, entry);
         }
+    }
+
+    /** As of the last poll, because Ratis's log has a lock that a stalled disk can hold. Thread-safe. */
+    Map<Integer, Long> getMatchIndexes() {
+        return matchIndexes;
     }
 
     PeerServer getPeerServer() {
@@ -164,6 +174,7 @@ final class QuorumMember {
                 long nowMs = clock.getMonotonicMs();
                 dispatcher.publishLeader(division.getInfo());
                 watchdog.checkDiskProgress(nowMs);
+                matchIndexes = readMatchIndexes(division);
                 if (!caughtUp) {
                     checkCatchUp(recovered, nowMs);
                 }
@@ -185,6 +196,13 @@ final class QuorumMember {
             // Ratis logs an error for each request that arrives while it closes.
             peerServer.close(SHUTDOWN_STEP_TIMEOUT_MS);
         }
+    }
+
+    private Map<Integer, Long> readMatchIndexes(RaftServer.Division division) {
+        Map<Integer, Long> indexes = new TreeMap<>();
+        rpc.getFollowers().forEach(follower -> indexes.put(RatisIds.toNodeId(follower.getId()), follower.getMatchIndex()));
+        indexes.put(config.nodeId(), division.getRaftLog().getNextIndex() - 1);
+        return indexes;
     }
 
     private void checkCatchUp(MemberStatus recovered, long nowMs) throws IOException {

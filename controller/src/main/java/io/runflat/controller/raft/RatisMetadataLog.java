@@ -1,5 +1,7 @@
 package io.runflat.controller.raft;
 
+import java.util.Map;
+
 import io.runflat.common.Checks;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.DiskFullException;
@@ -79,6 +81,12 @@ public final class RatisMetadataLog implements MetadataLog {
     @Override
     public void addBrokerWitness(int brokerId, Position position) {
         gate.addBrokerWitness(position);
+    }
+
+    @Override
+    public Map<Integer, Long> getMatchIndexes() {
+        QuorumMember currentMember = member;
+        return currentMember == null ? Map.of() : currentMember.getMatchIndexes();
     }
 
     /** Starts the shutdown, in which a leader transfers its leadership. The listener gets no further callback. */

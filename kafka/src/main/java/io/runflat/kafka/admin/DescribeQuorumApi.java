@@ -1,5 +1,9 @@
 package io.runflat.kafka.admin;
 
+import java.util.Objects;
+
+import java.util.Map;
+
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.DescribeQuorumRequest;
@@ -19,7 +23,7 @@ import org.apache.kafka.common.message.DescribeQuorumResponseData.TopicData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Names the active controller and the voters' IDs. There is one quorum, so the request's partition is not examined. */
+/** Names the active controller and each voter's log end. There is one quorum, so the request's partition is not examined. */
 public final class DescribeQuorumApi implements ApiFamily {
     private static final long UNKNOWN_OFFSET = -1;
 
@@ -53,6 +57,7 @@ public final class DescribeQuorumApi implements ApiFamily {
             return new DescribeQuorumResponseData().setErrorCode(Errors.REQUEST_TIMED_OUT.code());
         }
         long endOffset = quorum.committedIndex() + 1;
+        Map<Integer, Long> matchIndexes = Objects.requireNonNullElse(quorum.matchIndexes(), Map.of());
         PartitionData partition = new PartitionData()
                 .setLeaderId(quorum.leaderId())
                 .setLeaderEpoch((int) quorum.term())
@@ -61,11 +66,15 @@ public final class DescribeQuorumApi implements ApiFamily {
                         .sorted()
                         .map(voterId -> new ReplicaState()
                                 .setReplicaId(voterId)
-                                .setLogEndOffset(voterId == quorum.leaderId() ? endOffset : UNKNOWN_OFFSET))
+                                .setLogEndOffset(getEndOffset(matchIndexes.getOrDefault(voterId, -1L))))
                         .toList());
         return new DescribeQuorumResponseData()
                 .setTopics(List.of(new TopicData()
                         .setTopicName(Topic.CLUSTER_METADATA_TOPIC_NAME)
                         .setPartitions(List.of(partition))));
+    }
+
+    private static long getEndOffset(long matchIndex) {
+        return matchIndex < 0 ? UNKNOWN_OFFSET : matchIndex + 1;
     }
 }

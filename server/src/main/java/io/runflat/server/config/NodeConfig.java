@@ -1,5 +1,7 @@
 package io.runflat.server.config;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.controller.client.BrokerIdentity;
@@ -100,7 +102,7 @@ public final class NodeConfig {
         return new ControllerConfig(
                 getNodeId(),
                 getClusterId(),
-                voters,
+                new ConcurrentSkipListMap<>(voters),
                 values.getValue(Settings.BROKER_SESSION_TIMEOUT_MS),
                 values.getValue(Settings.RECOVERY_ELECTION_WAIT_MS),
                 values.getValue(Settings.REPLICA_PLACEMENT_WIDTH),

@@ -1,5 +1,7 @@
 package io.runflat.server.metrics;
 
+import java.util.Map;
+
 import io.runflat.common.Clock;
 import io.runflat.common.LatencyHistogram;
 import io.runflat.controller.log.MetadataLog;
@@ -72,6 +74,11 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     @Override
     public void addBrokerWitness(int brokerId, Position position) {
         delegate.addBrokerWitness(brokerId, position);
+    }
+
+    @Override
+    public Map<Integer, Long> getMatchIndexes() {
+        return delegate.getMatchIndexes();
     }
 
     @Override

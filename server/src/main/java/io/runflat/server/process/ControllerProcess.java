@@ -25,11 +25,13 @@ final class ControllerProcess extends NodeProcess {
 
     private final RatisMetadataLog log;
     private final ControllerNode node;
+    private final VoterReloader voterReloader;
 
-    ControllerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
+    ControllerProcess(Path configFile, NodeConfig config, Consumer<String> fatalErrorHandler) {
         super(config, fatalErrorHandler);
         NettyEventLoop controllerLoop = startMonitoredLoop("controller");
         ControllerConfig controllerConfig = config.createControllerConfig();
+        voterReloader = new VoterReloader(configFile, controllerConfig.voters());
         Path directory = config.getDirectories().getFirst();
         log = new RatisMetadataLog(
                 new QuorumConfig(config.getClusterId(), config.getNodeId(), controllerConfig.voters(), directory),
@@ -61,11 +63,13 @@ final class ControllerProcess extends NodeProcess {
                     UnaryOperator.identity(),
                     transport::acceptChannel);
         }
+        voterReloader.start();
         node.start().join();
     }
 
     @Override
     void stopNode() {
+        voterReloader.close();
         node.close();
         waitForShutdownStep("close the metadata log", log.getTerminationFuture(), CLOSE_TIMEOUT_MS);
     }

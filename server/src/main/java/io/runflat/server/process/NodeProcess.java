@@ -47,10 +47,10 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
     }
 
     /** {@code fatalErrorHandler} receives, on any thread, the reason why the process must exit. */
-    public static NodeProcess create(NodeConfig config, Consumer<String> fatalErrorHandler) {
+    public static NodeProcess create(Path configFile, NodeConfig config, Consumer<String> fatalErrorHandler) {
         return switch (config.getRole()) {
             case BROKER -> new BrokerProcess(config, fatalErrorHandler);
-            case CONTROLLER -> new ControllerProcess(config, fatalErrorHandler);
+            case CONTROLLER -> new ControllerProcess(configFile, config, fatalErrorHandler);
         };
     }
 
