@@ -276,6 +276,7 @@ final class ActiveController {
                 writer.getCommittedVersion(),
                 config.voters(),
                 brokers.describeSessions(),
-                config.placementWidth(), writer.getMatchIndexes());
+                config.placementWidth(),
+                writer.getMatchIndexes());
     }
 }

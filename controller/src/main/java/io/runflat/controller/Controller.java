@@ -64,7 +64,8 @@ public final class Controller {
         this.log = log;
         this.random = random;
         this.onFatalError = onFatalError;
-        this.status = new ControllerStatus(ControllerStatus.Role.STANDBY, 0, config.clusterId(), 0, 0, null, null, config.voters());
+        this.status = new ControllerStatus(
+                ControllerStatus.Role.STANDBY, 0, config.clusterId(), 0, 0, null, null, config.voters());
         this.heartbeats = new HeartbeatService(this::answerHeartbeat, this::handleHeartbeatDisconnect);
         this.requests = new RequestService(loop, feed, this::handleRequest);
     }
@@ -196,7 +197,8 @@ public final class Controller {
             role = ControllerStatus.Role.OUTDATED;
         }
         boolean roleChanged = role != status.role();
-        status = new ControllerStatus(role, term, config.clusterId(), formationId, committed.getVersion(), null, null, config.voters());
+        status = new ControllerStatus(
+                role, term, config.clusterId(), formationId, committed.getVersion(), null, null, config.voters());
         if (roleChanged) {
             heartbeats.broadcastStatus(status);
         }

@@ -37,7 +37,8 @@ class ControllerMoveIT {
                 cluster.killNode(controllerId);
                 cluster.wipeDisk(controllerId);
                 replacePort(cluster, node.internalPort(), Ports.reservePorts(1));
-                movedControllers.add(new ExternalCommand(directory, ExternalCommand.LAUNCHER, "server", node.getConfigFile()));
+                movedControllers.add(
+                        new ExternalCommand(directory, ExternalCommand.LAUNCHER, "server", node.getConfigFile()));
                 new OperatorCommands(directory, cluster).waitUntilHealthy();
             }
 
@@ -45,7 +46,8 @@ class ControllerMoveIT {
             earlierTopic.assertLogHasAcknowledgedValues();
             assertThat(cluster.getPid(BROKER_ID)).isEqualTo(brokerPid);
             try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
-                assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> hasNoVoterLag(admin))).isTrue();
+                assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> hasNoVoterLag(admin)))
+                        .isTrue();
             }
         } finally {
             movedControllers.forEach(ExternalCommand::close);
@@ -60,8 +62,15 @@ class ControllerMoveIT {
     }
 
     private static boolean hasNoVoterLag(Admin admin) {
-        QuorumInfo quorum = admin.describeMetadataQuorum().quorumInfo().toCompletionStage().toCompletableFuture().join();
-        List<Long> endOffsets = quorum.voters().stream().map(QuorumInfo.ReplicaState::logEndOffset).distinct().toList();
+        QuorumInfo quorum = admin.describeMetadataQuorum()
+                .quorumInfo()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        List<Long> endOffsets = quorum.voters().stream()
+                .map(QuorumInfo.ReplicaState::logEndOffset)
+                .distinct()
+                .toList();
         return endOffsets.size() == 1 && endOffsets.getFirst() >= quorum.highWatermark();
     }
 }

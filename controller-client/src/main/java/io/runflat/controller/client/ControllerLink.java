@@ -1,7 +1,5 @@
 package io.runflat.controller.client;
 
-import java.util.function.Supplier;
-
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
@@ -11,6 +9,7 @@ import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,8 @@ final class ControllerLink {
     private long silenceMs;
     private long silenceTimeoutMs = MIN_SILENCE_TIMEOUT_MS;
 
-    ControllerLink(Transport transport, EventLoop loop, Supplier<Endpoint> endpoint, String serviceName, Listener listener) {
+    ControllerLink(
+            Transport transport, EventLoop loop, Supplier<Endpoint> endpoint, String serviceName, Listener listener) {
         this.transport = transport;
         this.loop = loop;
         this.endpoint = endpoint;

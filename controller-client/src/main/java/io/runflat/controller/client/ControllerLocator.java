@@ -1,9 +1,5 @@
 package io.runflat.controller.client;
 
-import java.util.stream.Stream;
-
-import java.util.Map;
-
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
@@ -14,8 +10,10 @@ import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +138,9 @@ final class ControllerLocator {
         private Endpoint selectEndpoint() {
             List<Endpoint> candidates = Stream.concat(
                             Stream.of(configuredEndpoint),
-                            voters.stream().map(voter -> voter.announcedEndpoints.get(nodeId)).filter(Objects::nonNull))
+                            voters.stream()
+                                    .map(voter -> voter.announcedEndpoints.get(nodeId))
+                                    .filter(Objects::nonNull))
                     .distinct()
                     .toList();
             endpoint = candidates.get(Math.floorMod(attemptCount++, candidates.size()));

@@ -1,12 +1,11 @@
 package io.runflat.controller.log;
 
-import java.util.Map;
-
 import io.runflat.common.EventLoop;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Turns the records of one term into log entries.

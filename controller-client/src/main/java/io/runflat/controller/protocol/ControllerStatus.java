@@ -1,10 +1,8 @@
 package io.runflat.controller.protocol;
 
 import io.runflat.common.Endpoint;
-
-import java.util.Map;
-
 import io.runflat.common.codec.MessageCodec;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +41,8 @@ public record ControllerStatus(
     public record ClockReading(long wallClockMs, long requestTimeNanos) {}
 
     public ControllerStatus addLease(Lease newLease) {
-        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, newLease, clockReading, voters);
+        return new ControllerStatus(
+                role, term, clusterId, formationId, metadataVersion, newLease, clockReading, voters);
     }
 
     public ControllerStatus addClockReading(ClockReading reading) {

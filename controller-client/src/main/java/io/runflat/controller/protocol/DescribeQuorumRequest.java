@@ -1,11 +1,10 @@
 package io.runflat.controller.protocol;
 
-import org.jspecify.annotations.Nullable;
-
 import io.runflat.common.Endpoint;
 import io.runflat.common.codec.WireTag;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Asks for the active controller's view of the quorum and of the brokers' sessions. */
 @WireTag(11)

@@ -1,9 +1,5 @@
 package io.runflat.controller.raft;
 
-import java.util.TreeMap;
-
-import java.util.Map;
-
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
@@ -14,6 +10,8 @@ import io.runflat.controller.raft.StartupGate.Bounds;
 import io.runflat.transport.Transport;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -200,7 +198,8 @@ final class QuorumMember {
 
     private Map<Integer, Long> readMatchIndexes(RaftServer.Division division) {
         Map<Integer, Long> indexes = new TreeMap<>();
-        rpc.getFollowers().forEach(follower -> indexes.put(RatisIds.toNodeId(follower.getId()), follower.getMatchIndex()));
+        rpc.getFollowers()
+                .forEach(follower -> indexes.put(RatisIds.toNodeId(follower.getId()), follower.getMatchIndex()));
         indexes.put(config.nodeId(), division.getRaftLog().getNextIndex() - 1);
         return indexes;
     }

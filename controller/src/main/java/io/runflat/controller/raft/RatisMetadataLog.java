@@ -1,7 +1,5 @@
 package io.runflat.controller.raft;
 
-import java.util.Map;
-
 import io.runflat.common.Checks;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.DiskFullException;
@@ -9,6 +7,7 @@ import io.runflat.common.file.FileSystem;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.transport.Transport;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;

@@ -1,9 +1,5 @@
 package io.runflat.kafka.admin;
 
-import java.util.Objects;
-
-import java.util.Map;
-
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.DescribeQuorumRequest;
@@ -14,6 +10,8 @@ import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.security.AclOperation;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
 import org.apache.kafka.common.message.DescribeQuorumResponseData;

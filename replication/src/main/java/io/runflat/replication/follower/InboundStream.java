@@ -21,6 +21,7 @@ final class InboundStream {
 
     private boolean unsubscribed;
     private boolean queued;
+    private long leaderHighWatermark;
     private long durableStartOffset;
     private long reportedStartOffset;
 
@@ -54,7 +55,13 @@ final class InboundStream {
         requestReport(true);
     }
 
+    /** The offsets that the log lacks, as of the last data message. */
+    long getLag() {
+        return Math.max(0, leaderHighWatermark - replica.getLog().getEndOffset());
+    }
+
     void onData(int epoch, long highWatermark, ByteBuf batches, int index, int length) {
+        leaderHighWatermark = highWatermark;
         if (!accepted) {
             accepted = true;
             requestReport(false);

@@ -1,7 +1,6 @@
 package io.runflat.replication.follower;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.metadata.ClusterImage;
@@ -13,13 +12,12 @@ import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogSnapshot;
-import io.runflat.storage.LogStore;
 import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.WorkClass;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -36,16 +34,14 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
 
     private final ShardContext shard;
     private final Target target;
-    private final CatchUpPacer pacer;
     private final Runnable onSessionClosed;
     private final Connection connection;
     private final CoalescedTask sendTask;
     private final Long2ObjectHashMap<InboundStream> streams = new Long2ObjectHashMap<>();
     private final ArrayDeque<InboundStream> sendQueue = new ArrayDeque<>();
-    /** The stores that received the catch-up data for which no credit was returned yet. */
-    private final List<LogStore> catchUpStores = new ArrayList<>();
 
     private ClusterImage checkedImage = ClusterImage.EMPTY;
+    /** Processed bytes whose credit has not been released. Catch-up data counts once the background budget covers it. */
     private int consumedBytes;
 
     /** Credit that the next message returns. */
@@ -54,14 +50,10 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     private long echoTimeNanos = FollowerMessages.NO_ECHO;
     private long lastReceiveMs;
     private long lastUseMs;
-    /** Whether the current message has data of a partition that refuses writes until this follower has caught up. */
-    private boolean hasUrgentData;
 
     private boolean closed;
 
-    LeaderSession(
-            ShardContext shard, Transport transport, Target target, CatchUpPacer pacer, Runnable onSessionClosed) {
-        this.pacer = pacer;
+    LeaderSession(ShardContext shard, Transport transport, Target target, Runnable onSessionClosed) {
         this.shard = shard;
         this.target = target;
         this.onSessionClosed = onSessionClosed;
@@ -111,20 +103,15 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     }
 
     private int takeCredit() {
-        catchUpStores.removeIf(LogStore::hasSpareBandwidth);
         releaseCredit();
         int creditBytes = releasedBytes;
         releasedBytes = 0;
         return creditBytes;
     }
 
-    /** Catch-up proceeds only as fast as the disks and the loop absorb it beside live traffic, and as the throttle allows. */
     private void releaseCredit() {
-        if (catchUpStores.isEmpty()
-                && (target.kind() == SessionKind.LIVE || pacer.hasBudget())
-                && (target.kind() != SessionKind.THROTTLED
-                        || shard.getFollowerThrottle()
-                                .tryAcquire(shard.getImage().overrides(), consumedBytes))) {
+        if (target.kind() != SessionKind.THROTTLED
+                || shard.getFollowerThrottle().tryAcquire(shard.getImage().overrides(), consumedBytes)) {
             releasedBytes += consumedBytes;
             consumedBytes = 0;
         }
@@ -150,31 +137,17 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
             checkedImage = shard.getImage();
             List.copyOf(streams.values()).forEach(stream -> stream.getFollower().checkThrottle(target.kind()));
         }
-        // An unhealthy directory stops its own followers, and must not hold back those of other directories.
-        catchUpStores.removeIf(store -> store.hasSpareBandwidth() || !hasHealthyStream(store));
         releaseCredit();
         if (releasedBytes > 0) {
             scheduleSend(true);
         }
     }
 
-    private boolean hasHealthyStream(LogStore store) {
-        return streams.values().stream()
-                .map(InboundStream::getReplica)
-                .anyMatch(replica -> replica.getStore().equals(store)
-                        && replica.getDirectory().getHealth() == DirectoryHealth.HEALTHY);
-    }
-
     @Override
     public void onMessage(ByteBuf message) {
         lastReceiveMs = shard.getTimeMs();
         consumedBytes += message.readableBytes();
-        long startNanos = shard.getLoop().getClock().getMonotonicNanos();
-        hasUrgentData = false;
         LeaderMessages.readMessage(message, this);
-        if (target.kind() != SessionKind.LIVE && !catchUpStores.isEmpty() && !hasUrgentData) {
-            pacer.recordWork(startNanos);
-        }
         scheduleSend(target.kind() == SessionKind.LIVE
                 && consumedBytes > target.kind().getWindowBytes() / 2);
     }
@@ -190,14 +163,15 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     public void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length) {
         InboundStream stream = streams.get(streamId);
         if (stream != null) {
-            LogStore store = stream.getReplica().getStore();
-            if (target.kind() != SessionKind.LIVE && length > 0 && !catchUpStores.contains(store)) {
-                catchUpStores.add(store);
-            }
-            hasUrgentData |= target.kind() == SessionKind.CATCH_UP
-                    && length > 0
-                    && stream.getReplica().getInfo().lacksWritableReplicas(shard::findBroker);
+            long previousLag = stream.getLag();
+            long previousEndOffset = stream.getReplica().getLog().getEndOffset();
             stream.onData(epoch, highWatermark, source, index, length);
+            if (target.kind() != SessionKind.LIVE) {
+                long offsetCount = stream.getReplica().getLog().getEndOffset() - previousEndOffset;
+                double backlogShare =
+                        Math.clamp((double) (previousLag - stream.getLag()) / Math.max(1, offsetCount), 0, 1);
+                chargeBacklog(stream.getReplica(), (int) (length * backlogShare));
+            }
         }
     }
 
@@ -207,9 +181,8 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         if (stream == null) {
             return;
         }
-        LogStore store = stream.getReplica().getStore();
-        if (target.kind() != SessionKind.LIVE && !catchUpStores.contains(store)) {
-            catchUpStores.add(store);
+        if (target.kind() != SessionKind.LIVE) {
+            chargeBacklog(stream.getReplica(), piece.history().length);
         }
         LogSnapshot snapshot = stream.getReplica().getLog().receiveSnapshotPiece(piece);
         if (snapshot != null) {
@@ -247,5 +220,18 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         onSessionClosed.run();
         streams.values().forEach(stream -> stream.getFollower().onConnectionLost());
         streams.clear();
+    }
+
+    /** Only data that reduces the lag is background work. The rest keeps pace with live traffic, so catch-up ends. */
+    private void chargeBacklog(ReplicaState replica, int backlogBytes) {
+        if (backlogBytes > 0) {
+            consumedBytes -= backlogBytes;
+            boolean isNeeded = replica.getInfo().lacksWritableReplicas(shard::findBroker);
+            replica.getStore()
+                    .requestBudget(isNeeded ? WorkClass.NEEDED_CATCH_UP : WorkClass.CATCH_UP, backlogBytes, () -> {
+                        consumedBytes += backlogBytes;
+                        scheduleSend(true);
+                    });
+        }
     }
 }

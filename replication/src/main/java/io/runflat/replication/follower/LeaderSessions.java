@@ -13,21 +13,19 @@ import java.util.Map;
 public final class LeaderSessions {
     private final ShardContext shard;
     private final Transport transport;
-    private final CatchUpPacer pacer;
     private final Map<LeaderSession.Target, LeaderSession> sessions = new HashMap<>();
     private long nextStreamId;
 
     public LeaderSessions(ShardContext shard, Transport transport) {
         this.shard = shard;
         this.transport = transport;
-        this.pacer = new CatchUpPacer(shard.getLoop().getClock());
     }
 
     InboundStream subscribe(BrokerInfo leader, SessionKind kind, Follower follower, ReplicaState replica) {
         int shardIndex = replica.getId().getShardIndex(leader.shardCount());
         LeaderSession session = sessions.computeIfAbsent(
                 new LeaderSession.Target(leader.internalEndpoint(), leader.epoch(), shardIndex, kind),
-                target -> new LeaderSession(shard, transport, target, pacer, () -> sessions.remove(target)));
+                target -> new LeaderSession(shard, transport, target, () -> sessions.remove(target)));
         Subscription subscription = new Subscription(
                 nextStreamId++,
                 replica.getId(),

@@ -1,7 +1,5 @@
 package io.runflat.server.config;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-
 import io.runflat.common.Endpoint;
 import io.runflat.controller.ControllerConfig;
 import io.runflat.controller.client.BrokerIdentity;
@@ -19,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 

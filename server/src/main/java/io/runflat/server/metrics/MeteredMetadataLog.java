@@ -1,11 +1,10 @@
 package io.runflat.server.metrics;
 
-import java.util.Map;
-
 import io.runflat.common.Clock;
 import io.runflat.common.LatencyHistogram;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.log.MetadataLog.Position;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 

@@ -43,11 +43,13 @@ final class VoterReloader {
 
     private void reloadVoters() {
         try {
-            Map<Integer, Endpoint> configured = NodeConfig.parseEntries(PropertiesFile.readEntries(configFile, _ -> {}), machine, _ -> {})
+            Map<Integer, Endpoint> configured = NodeConfig.parseEntries(
+                            PropertiesFile.readEntries(configFile, _ -> {}), machine, _ -> {})
                     .createControllerConfig()
                     .voters();
             if (!configured.keySet().equals(voters.keySet())) {
-                throw new ConfigException("the voter IDs " + voters.keySet() + " cannot change to " + configured.keySet());
+                throw new ConfigException(
+                        "the voter IDs " + voters.keySet() + " cannot change to " + configured.keySet());
             }
             if (!configured.equals(voters)) {
                 voters.putAll(configured);
@@ -56,7 +58,11 @@ final class VoterReloader {
             lastError = null;
         } catch (ConfigException e) {
             if (!Objects.equals(e.getMessage(), lastError)) {
-                LOG.warn("Keeping controller.quorum.voters {}, because {} is invalid: {}", voters, configFile, e.getMessage());
+                LOG.warn(
+                        "Keeping controller.quorum.voters {}, because {} is invalid: {}",
+                        voters,
+                        configFile,
+                        e.getMessage());
             }
             lastError = e.getMessage();
         }

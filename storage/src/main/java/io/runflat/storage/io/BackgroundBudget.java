@@ -139,7 +139,7 @@ public final class BackgroundBudget {
             }
             // Work that did not wait for the deficit adds to it only up to a bound, so that the others resume soon.
             if (timerLoop != null && waitNanos < MAX_TIMER_NANOS) {
-                bucket.consumeTokens(request.cost(), nowNanos);
+                bucket.consumeTokens((double) request.cost(), nowNanos);
                 controller.recordWork(request.cost(), nowNanos);
             }
         }
