@@ -1,5 +1,7 @@
 package io.runflat.common;
 
+import java.lang.management.ManagementFactory;
+
 /** The only source of time for state machines. Thread-safe. */
 public interface Clock {
     Clock SYSTEM = new Clock() {
@@ -12,6 +14,11 @@ public interface Clock {
         public long getWallClockMs() {
             return System.currentTimeMillis();
         }
+
+        @Override
+        public long getThreadCpuNanos() {
+            return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        }
     };
 
     /** Never decreases, has an arbitrary origin, and is the basis of every timeout. */
@@ -19,6 +26,11 @@ public interface Clock {
 
     /** Milliseconds since the Unix epoch. May jump in both directions. */
     long getWallClockMs();
+
+    /** The CPU time of the calling thread. It is constant where tasks take no time, as in a simulation. */
+    default long getThreadCpuNanos() {
+        return 0;
+    }
 
     default long getMonotonicMs() {
         return Math.floorDiv(getMonotonicNanos(), 1_000_000);

@@ -24,6 +24,7 @@ import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.DescribeQuorumRequest;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.HealthReport;
 import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.TopicDefaults;
@@ -64,7 +65,15 @@ class ControllerFuzzTest extends FuzzTest {
                 encodeMessage(new ClientMessage.Ping())));
         TestBroker broker = fixture.cluster.getBroker(1);
         List<DirectoryStatus> directories = List.of(new DirectoryStatus(broker.directory.id, DirectoryHealth.FULL, 5));
-        var status = new Heartbeat.BrokerStatus(1, broker.getEpoch(), MetadataLog.Position.NONE, 1, false, directories);
+        var status = new Heartbeat.BrokerStatus(
+                1,
+                broker.getEpoch(),
+                MetadataLog.Position.NONE,
+                1,
+                false,
+                directories,
+                new HealthReport(
+                        HealthReport.Delay.NONE, 0, List.of(new HealthReport.Peer(2, HealthReport.Delay.NONE, true))));
         seeds.add(FuzzMessage.encodeInput(
                 new FuzzMessage(1, Heartbeat.CODEC.encode(new Heartbeat(formationId, 1, status, 0)))));
         return seeds;

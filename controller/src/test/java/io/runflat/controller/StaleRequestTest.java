@@ -189,7 +189,7 @@ class StaleRequestTest {
         Heartbeat delayed = new Heartbeat(
                 cluster.getImage().formationId(),
                 0,
-                new Heartbeat.BrokerStatus(1, broker.getEpoch(), MetadataLog.Position.NONE, 0, true, directories),
+                new Heartbeat.BrokerStatus(1, broker.getEpoch(), MetadataLog.Position.NONE, 0, true, directories, null),
                 0);
         cluster.restartBroker(1);
         ClusterImage imageBefore = cluster.getImage();

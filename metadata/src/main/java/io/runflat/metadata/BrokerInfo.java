@@ -24,7 +24,22 @@ public record BrokerInfo(
         int shardCount,
         List<Directory> directories,
         boolean fenced,
-        boolean shuttingDown) {
+        boolean shuttingDown,
+        @Nullable Impairment impairment) {
+
+    /** Creates a broker without an impairment. */
+    public BrokerInfo(
+            int id,
+            long epoch,
+            @Nullable String rack,
+            Map<String, Endpoint> listeners,
+            Endpoint internalEndpoint,
+            int shardCount,
+            List<Directory> directories,
+            boolean fenced,
+            boolean shuttingDown) {
+        this(id, epoch, rack, listeners, internalEndpoint, shardCount, directories, fenced, shuttingDown, null);
+    }
 
     /**
      * @param witnessSequence a WAL sequence number that the directory has reported durable
@@ -45,7 +60,10 @@ public record BrokerInfo(
 
     /** Returns whether a replica in {@code directoryId} may join any ISR. */
     public boolean isAdmissible(DirectoryId directoryId) {
-        return !fenced && !shuttingDown && getDirectoryHealth(directoryId) == DirectoryHealth.HEALTHY;
+        return !fenced
+                && !shuttingDown
+                && impairment == null
+                && getDirectoryHealth(directoryId) == DirectoryHealth.HEALTHY;
     }
 
     /** Returns whether a replica in {@code directoryId} can store new records, however slowly. */

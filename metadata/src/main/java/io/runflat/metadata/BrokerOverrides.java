@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBroker) {
     public static final int CLUSTER_DEFAULT = -1;
     public static final long UNLIMITED_RATE = Long.MAX_VALUE;
+    public static final int DEFAULT_SLOW_BROKER_MIN_DELAY_MS = 20;
     public static final BrokerOverrides EMPTY = new BrokerOverrides(Collections.emptySortedMap());
 
     /** Returns the values that were set for {@code brokerId} itself. */
@@ -37,6 +38,11 @@ public record BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBr
      */
     public boolean skipsLostOffsetsRanges() {
         return Boolean.parseBoolean(findValue(CLUSTER_DEFAULT, BrokerSetting.OFFSETS_SKIP_LOST_RANGES));
+    }
+
+    public int getSlowBrokerMinDelayMs(int brokerId) {
+        String value = findValue(brokerId, BrokerSetting.SLOW_BROKER_MIN_DELAY_MS);
+        return value == null ? DEFAULT_SLOW_BROKER_MIN_DELAY_MS : Integer.parseInt(value);
     }
 
     /** Returns bytes per second, or {@link #UNLIMITED_RATE}. */

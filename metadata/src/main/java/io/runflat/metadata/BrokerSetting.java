@@ -22,7 +22,11 @@ public enum BrokerSetting {
     OFFSETS_SKIP_LOST_RANGES(
             "offsets.skip.lost.ranges",
             TopicSetting.Type.BOOLEAN,
-            "Lets coordinators skip entries of the offsets topic that no replica has, which may lose committed offsets.");
+            "Lets coordinators skip entries of the offsets topic that no replica has, which may lose committed offsets."),
+    SLOW_BROKER_MIN_DELAY_MS(
+            "slow.broker.min.delay.ms",
+            TopicSetting.Type.LONG,
+            "By how much the broker's delay must exceed that of the others before it gives up its leaderships and ISR seats.");
 
     public static final String ALL_DIRECTORIES = "*";
 
@@ -70,6 +74,7 @@ public enum BrokerSetting {
             case OFFSETS_SKIP_LOST_RANGES -> TopicSetting.requireChoice("not a boolean", "true", "false");
             case FOLLOWER_THROTTLED_RATE, LEADER_THROTTLED_RATE, REASSIGNMENT_THROTTLED_RATE ->
                 TopicSetting.requireRange(1, Long.MAX_VALUE);
+            case SLOW_BROKER_MIN_DELAY_MS -> TopicSetting.requireRange(1, Integer.MAX_VALUE);
         };
         return validator.parseValue(settingName, value.strip());
     }

@@ -236,10 +236,21 @@ public record PartitionInfo(
         return writableCount < minInsyncReplicas;
     }
 
-    /** A degraded directory may join the ISR only if the alternative is to refuse writes. */
+    /** A replica that is writable but not healthy may join the ISR only if too few members are in as good a condition. */
     public boolean canAdmit(BrokerInfo broker, DirectoryId directoryId, IntFunction<@Nullable BrokerInfo> findBroker) {
-        return broker.isAdmissible(directoryId)
-                || (broker.isWritable(directoryId) && !broker.shuttingDown() && lacksWritableReplicas(findBroker));
+        ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, directoryId);
+        if (condition == ReplicaCondition.HEALTHY || !condition.isBetterThan(ReplicaCondition.FULL)) {
+            return condition == ReplicaCondition.HEALTHY;
+        }
+        int memberCount = 0;
+        for (int memberId : isr) {
+            BrokerInfo member = findBroker.apply(memberId);
+            if (member != null
+                    && !condition.isBetterThan(ReplicaCondition.evaluateReplica(member, getDirectoryId(memberId)))) {
+                memberCount++;
+            }
+        }
+        return memberCount < minInsyncReplicas;
     }
 
     /** Returns whether a target replica is damaged, so that an undamaged one that is to go may have the last good copy. */

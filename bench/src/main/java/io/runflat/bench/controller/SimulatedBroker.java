@@ -133,7 +133,7 @@ final class SimulatedBroker {
         public Heartbeat createHeartbeat() {
             Heartbeat.BrokerStatus status = brokerEpoch == RegisterBrokerRequest.NO_EPOCH
                     ? null
-                    : new Heartbeat.BrokerStatus(brokerId, brokerEpoch, position, version, false, directories);
+                    : new Heartbeat.BrokerStatus(brokerId, brokerEpoch, position, version, false, directories, null);
             return new Heartbeat(formationId, version, status, System.nanoTime());
         }
 

@@ -62,6 +62,7 @@ public final class BrokerLifecycle {
     private final BrokerRegistrar registrar;
     private final ImagePublisher publisher;
     private final GracefulShutdown shutdown;
+    private final PeerMonitor peerMonitor;
     private Phase phase = Phase.LOADING_METADATA;
     private List<DirectoryHealth> reportedHealths = List.of();
     private long startupMs;
@@ -88,12 +89,17 @@ public final class BrokerLifecycle {
         this.registrar = new BrokerRegistrar(
                 identity, loop, client, directories, metadata, random, this::handleRegistration, this::failBroker);
         this.publisher = new ImagePublisher(loop, metadata, directories, this::handleAppliedImage);
+        this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, clusterClock, publisher);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
     }
 
     /** Requests wait until {@link #start} has found the active controller. */
     public ControllerChannel getChannel() {
         return client;
+    }
+
+    public PeerMonitor getPeerMonitor() {
+        return peerMonitor;
     }
 
     public ClusterClock getClusterClock() {
@@ -106,6 +112,7 @@ public final class BrokerLifecycle {
         transport.registerService(ControllerServices.PROBES, loop, ProbeListener::new);
         // Appends to a failed directory wait for the election, and clients then retry them one per round trip.
         directories.addFailureListener(client::scheduleExtraHeartbeat);
+        peerMonitor.start();
         client.start();
         return serving;
     }
@@ -180,6 +187,7 @@ public final class BrokerLifecycle {
             serving.complete(null);
         }
         client.scheduleExtraHeartbeat();
+        peerMonitor.updateLinks();
         shutdown.handleAppliedImage(image);
         publishMetadata();
     }
@@ -203,6 +211,7 @@ public final class BrokerLifecycle {
     private void closeNow() {
         phase = Phase.CLOSED;
         registrar.close();
+        peerMonitor.close();
         client.close();
         shutdown.finishShutdown();
     }
@@ -218,7 +227,8 @@ public final class BrokerLifecycle {
                             metadata.getPosition(),
                             publisher.getAppliedImage().version(),
                             shutdown.isStarted(),
-                            directories.getStatuses());
+                            directories.getStatuses(),
+                            peerMonitor.createReport());
             return new Heartbeat(
                     verifier.getFormationId(),
                     getKnownVersion(),
@@ -269,6 +279,9 @@ public final class BrokerLifecycle {
             if (!healths.equals(reportedHealths)) {
                 reportedHealths = healths;
                 client.scheduleExtraHeartbeat();
+            }
+            if (phase == Phase.FOLLOWING_METADATA) {
+                peerMonitor.handleTick();
             }
             shutdown.handleTick(client.getActiveControllerId() != MetadataLog.NO_LEADER);
             if (!serving.isDone() && (startupMs += ControllerLink.TICK_MS) % WAITING_LOG_INTERVAL_MS == 0) {

@@ -18,6 +18,7 @@ final class ImagePublisher {
     private final Runnable onImageApplied;
     private List<MetadataListener> listeners = List.of();
     private boolean applying;
+    private long leaseExpiryNanos;
     private ControllerStatus.@Nullable Lease pendingLease;
     private volatile ClusterImage appliedImage = ClusterImage.EMPTY;
 
@@ -26,6 +27,7 @@ final class ImagePublisher {
         this.metadata = metadata;
         this.directories = directories;
         this.onImageApplied = onImageApplied;
+        this.leaseExpiryNanos = loop.getClock().getMonotonicNanos();
     }
 
     void setListeners(List<MetadataListener> listeners) {
@@ -35,6 +37,10 @@ final class ImagePublisher {
     /** Thread-safe. */
     ClusterImage getAppliedImage() {
         return appliedImage;
+    }
+
+    boolean hasLease() {
+        return loop.getClock().getMonotonicNanos() - leaseExpiryNanos < 0;
     }
 
     void publishIfNewer() {
@@ -64,9 +70,9 @@ final class ImagePublisher {
 
     private void publishLease() {
         if (pendingLease != null && pendingLease.requiredVersion() <= appliedImage.version()) {
-            long expiryNanos = pendingLease.expiryNanos();
+            leaseExpiryNanos = pendingLease.expiryNanos();
             pendingLease = null;
-            listeners.forEach(listener -> listener.renewLease(expiryNanos));
+            listeners.forEach(listener -> listener.renewLease(leaseExpiryNanos));
         }
     }
 }

@@ -15,6 +15,9 @@ public final class ControllerServices {
     /** On every broker: answers any message with the incarnation ID, as a {@code long}. */
     public static final String PROBES = "broker-probes";
 
+    /** On every broker: answers each {@link PeerProbe}. */
+    public static final String PEER_PROBES = "peer-probes";
+
     private static final int EXPECTED_MESSAGE_SIZE = 128;
 
     private ControllerServices() {}

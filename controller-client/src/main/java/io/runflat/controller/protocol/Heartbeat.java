@@ -27,5 +27,6 @@ public record Heartbeat(
             MetadataLog.Position position,
             long appliedVersion,
             boolean shuttingDown,
-            List<DirectoryStatus> directories) {}
+            List<DirectoryStatus> directories,
+            @Nullable HealthReport health) {}
 }

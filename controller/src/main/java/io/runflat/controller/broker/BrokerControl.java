@@ -9,6 +9,8 @@ import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.Impairment;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
@@ -16,10 +18,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Derives each broker's fencing, shutdown state, directory health and witnesses from its heartbeats. */
+/** Derives each broker's fencing, shutdown state, directory health, impairment and witnesses from its heartbeats. */
 public final class BrokerControl {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerControl.class);
 
@@ -35,6 +38,7 @@ public final class BrokerControl {
     private final MetadataState state;
     private final PartitionControl partitions;
     private final BrokerProber prober;
+    private final ImpairmentControl impairments;
     private final SortedMap<Integer, BrokerSession> sessions = new TreeMap<>();
     private long witnessAgeMs;
 
@@ -51,6 +55,7 @@ public final class BrokerControl {
         this.state = writer.getState();
         this.partitions = partitions;
         this.prober = prober;
+        this.impairments = new ImpairmentControl(state, this::getSession, this::writeImpairment);
         for (BrokerInfo broker : state.getBrokers()) {
             sessions.put(broker.id(), new BrokerSession(broker.fenced(), writer.getWrittenVersion()));
         }
@@ -148,6 +153,9 @@ public final class BrokerControl {
                 probeBroker(brokerId);
             }
         });
+        if (state.getClusterVersion() > ClusterVersion.INITIAL) {
+            impairments.advanceTime(elapsedMs);
+        }
         witnessAgeMs += elapsedMs;
         if (witnessAgeMs >= witnessIntervalMs) {
             witnessAgeMs = 0;
@@ -192,6 +200,20 @@ public final class BrokerControl {
 
     private void writeBroker(
             BrokerInfo broker, List<BrokerInfo.Directory> directories, boolean fenced, boolean shuttingDown) {
+        writeBroker(broker, directories, fenced, shuttingDown, broker.impairment());
+    }
+
+    private void writeImpairment(BrokerInfo broker, @Nullable Impairment impairment) {
+        writeBroker(broker, broker.directories(), broker.fenced(), broker.shuttingDown(), impairment);
+        partitions.reconcileBroker(broker.id());
+    }
+
+    private void writeBroker(
+            BrokerInfo broker,
+            List<BrokerInfo.Directory> directories,
+            boolean fenced,
+            boolean shuttingDown,
+            @Nullable Impairment impairment) {
         MetadataRecord.Broker registration = state.getRegistration(broker.id());
         BrokerInfo changed = new BrokerInfo(
                 broker.id(),
@@ -202,7 +224,8 @@ public final class BrokerControl {
                 broker.shardCount(),
                 getSession(broker.id()).raiseWitnesses(directories),
                 fenced,
-                shuttingDown);
+                shuttingDown,
+                impairment);
         writer.writeRecord(
                 new MetadataRecord.Broker(changed, registration.incarnationId(), registration.retiredDirectories()));
     }

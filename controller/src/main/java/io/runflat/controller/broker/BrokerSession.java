@@ -2,11 +2,13 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.DirectoryId;
 import io.runflat.controller.protocol.DirectoryStatus;
+import io.runflat.controller.protocol.HealthReport;
 import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.metadata.BrokerInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What the active controller has heard from one incarnation of a broker. Not in the log. */
 public final class BrokerSession {
@@ -23,6 +25,8 @@ public final class BrokerSession {
     /** Whether the broker was already fenced when this controller became active, and has been silent since. */
     private boolean absent;
 
+    private final ImpairmentHistory impairmentHistory = new ImpairmentHistory();
+    private @Nullable HealthReport healthReport;
     private boolean expired;
     private boolean processEnded;
     private long silenceMs;
@@ -42,6 +46,7 @@ public final class BrokerSession {
         silenceMs = 0;
         expired = false;
         absent = false;
+        healthReport = status.health();
         processEnded = false;
         appliedVersion = Math.max(appliedVersion, status.appliedVersion());
         for (DirectoryStatus directory : status.directories()) {
@@ -52,6 +57,15 @@ public final class BrokerSession {
     void advanceTime(long elapsedMs) {
         silenceMs += elapsedMs;
         liveMs = expired ? 0 : liveMs + elapsedMs;
+    }
+
+    @Nullable
+    HealthReport getHealthReport() {
+        return healthReport;
+    }
+
+    ImpairmentHistory getImpairmentHistory() {
+        return impairmentHistory;
     }
 
     void markExpired() {

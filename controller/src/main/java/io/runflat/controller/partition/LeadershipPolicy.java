@@ -4,6 +4,7 @@ import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import java.util.List;
 
 /**

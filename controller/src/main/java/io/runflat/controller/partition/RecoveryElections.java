@@ -14,6 +14,7 @@ import io.runflat.controller.validation.RefusalException;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -3,6 +3,7 @@ package io.runflat.controller.partition;
 import io.runflat.common.DirectoryId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.ReplicaCondition;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

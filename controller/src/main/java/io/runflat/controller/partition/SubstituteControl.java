@@ -5,6 +5,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -8,6 +8,7 @@ import io.runflat.controller.partition.ReplicaOutages.Outage;
 import io.runflat.controller.placement.SubstitutePlacer;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.Substitute.Role;
 import java.util.Collection;

@@ -252,6 +252,9 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         releaseCredit();
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
+            if (kind == SessionKind.LIVE && lastSubscription != null) {
+                shard.getDelayListener().onFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
+            }
             // Clamped, so that one pause of the follower does not raise its timeout by much.
             long sampleNanos =
                     Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getLagTimeoutMs()));

@@ -18,6 +18,7 @@ final class BrokerChanges {
                 || previous.epoch() != current.epoch()
                 || previous.fenced() != current.fenced()
                 || previous.shuttingDown() != current.shuttingDown()
+                || previous.impairment() != current.impairment()
                 || current.directories().stream()
                         .anyMatch(directory -> previous.getDirectoryHealth(directory.id()) != directory.health());
     }

@@ -9,6 +9,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.replication.state.CatchUpThrottle;
+import io.runflat.replication.state.FollowerDelayListener;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.Transport;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 /** The entry point of the replication module: one shard for each event loop, all following the metadata. */
 public final class ReplicaManager implements Shards, MetadataListener {
     private final List<ReplicaShard> shards;
+    private final List<ShardContext> contexts;
     private volatile ClusterImage image = ClusterImage.EMPTY;
 
     /** @param directoryMissing whether an entry of {@code log.dirs} could not be opened and is not in {@code directories} */
@@ -32,10 +34,12 @@ public final class ReplicaManager implements Shards, MetadataListener {
         Clock clock = shardLoops.getFirst().getClock();
         CatchUpThrottle leaderThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.LEADER_THROTTLED_RATE);
         CatchUpThrottle followerThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.FOLLOWER_THROTTLED_RATE);
+        this.contexts = shardLoops.stream()
+                .map(loop -> new ShardContext(brokerId, loop, leaderThrottle, followerThrottle))
+                .toList();
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
-                    ShardContext context =
-                            new ShardContext(brokerId, shardLoops.get(index), leaderThrottle, followerThrottle);
+                    ShardContext context = contexts.get(index);
                     ShardLogs logs = new ShardLogs(context, index, directories, directoryMissing);
                     return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller);
                 })
@@ -65,6 +69,10 @@ public final class ReplicaManager implements Shards, MetadataListener {
     @Override
     public void renewLease(long expiryNanos) {
         shards.forEach(shard -> shard.renewLease(expiryNanos));
+    }
+
+    public void setDelayListener(FollowerDelayListener listener) {
+        contexts.forEach(context -> context.setDelayListener(listener));
     }
 
     /** Ends every read lease permanently. Thread-safe. */

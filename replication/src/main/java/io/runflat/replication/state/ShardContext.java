@@ -23,6 +23,7 @@ public final class ShardContext {
     private long brokerEpoch = NOT_REGISTERED;
     private volatile long leaseExpiryNanos;
     private volatile boolean readsStopped;
+    private volatile FollowerDelayListener delayListener = (_, _) -> {};
 
     public ShardContext(
             int brokerId, EventLoop loop, CatchUpThrottle leaderThrottle, CatchUpThrottle followerThrottle) {
@@ -88,6 +89,15 @@ public final class ShardContext {
     /** Thread-safe. */
     public void stopReads() {
         readsStopped = true;
+    }
+
+    /** Thread-safe. */
+    public void setDelayListener(FollowerDelayListener listener) {
+        delayListener = listener;
+    }
+
+    public FollowerDelayListener getDelayListener() {
+        return delayListener;
     }
 
     public boolean areReadsStopped() {

@@ -51,6 +51,8 @@ public final class BrokerNode {
                 controllerChannel,
                 lifecycle.getClusterClock(),
                 random);
+        replicaManager.setDelayListener(lifecycle.getPeerMonitor()::addReplicationDelay);
+        environment.shardLoops().forEach(lifecycle.getPeerMonitor()::monitorLoop);
         for (DataDirectory directory : directories) {
             for (int index = 0; index < environment.shardLoops().size(); index++) {
                 directory.getLogStore(index).setClusterClock(lifecycle.getClusterClock());
@@ -88,6 +90,12 @@ public final class BrokerNode {
         lifecycle.close();
         return CompletableFuture.allOf(
                 directories.stream().map(DataDirectory::close).toArray(CompletableFuture[]::new));
+    }
+
+    /** Before its first metadata the broker would report an empty cluster, and while it is isolated, an outdated one. */
+    public boolean isAcceptingClients() {
+        return !replicaManager.getImage().brokers().isEmpty()
+                && !lifecycle.getPeerMonitor().isIsolated();
     }
 
     public List<DataDirectory> getDirectories() {

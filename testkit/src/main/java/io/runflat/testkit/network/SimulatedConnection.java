@@ -133,7 +133,7 @@ final class SimulatedConnection implements Connection {
     }
 
     private void sendPacket(Runnable delivery) {
-        long delayNanos = network.drawDelayNanos();
+        long delayNanos = network.drawDelayNanos(transport.getEndpoint());
         packets.add(new Packet(scheduler.getNowNanos() + delayNanos, delivery));
         if (!deliveryPending) {
             deliveryPending = true;

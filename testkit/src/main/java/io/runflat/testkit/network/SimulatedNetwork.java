@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * connections overtake each other. A blocked link holds messages and delivers them once it is unblocked.
  */
 public final class SimulatedNetwork {
+    /** The minimum of Linux. */
+    private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
+
+    private record Slowdown(long delayNanos, double lossProbability) {}
+
     private record Link(Endpoint source, Endpoint destination) {}
 
     private final SimulationScheduler scheduler;
@@ -29,6 +34,7 @@ public final class SimulatedNetwork {
     private long maxDelayNanos = 500_000;
     private double spikeProbability;
     private long maxSpikeNanos;
+    private final Map<Endpoint, Slowdown> slowdowns = new HashMap<>();
     private int writabilityLimit = 1024 * 1024;
 
     public SimulatedNetwork(SimulationScheduler scheduler) {
@@ -57,6 +63,15 @@ public final class SimulatedNetwork {
     public void setDelaySpikes(double probability, long maxNanos) {
         spikeProbability = probability;
         maxSpikeNanos = maxNanos;
+    }
+
+    /** Delays all that {@code source} sends, and with {@code lossProbability} by a retransmission timeout more. */
+    public void setSlowdown(Endpoint source, long delayNanos, double lossProbability) {
+        slowdowns.put(source, new Slowdown(delayNanos, lossProbability));
+    }
+
+    public void clearSlowdowns() {
+        slowdowns.clear();
     }
 
     /** A connection is not writable while its peer has not processed more than {@code byteCount} bytes. */
@@ -96,6 +111,15 @@ public final class SimulatedNetwork {
         SimulatedTransport transport = transports.get(destination);
         return (transport == null || transport.hasPower())
                 && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, destination)));
+    }
+
+    long drawDelayNanos(Endpoint source) {
+        Slowdown slowdown = slowdowns.get(source);
+        if (slowdown == null) {
+            return drawDelayNanos();
+        }
+        boolean isLost = random.nextDouble() < slowdown.lossProbability();
+        return drawDelayNanos() + slowdown.delayNanos() + (isLost ? RETRANSMISSION_TIMEOUT_NANOS : 0);
     }
 
     /** Draws a one-way delay from the configured distribution. */

@@ -1,19 +1,20 @@
-package io.runflat.controller.partition;
+package io.runflat.metadata;
 
 import io.runflat.common.DirectoryId;
-import io.runflat.metadata.BrokerInfo;
 import java.util.Comparator;
 
 /** How well a replica can serve, from best to worst. */
-enum ReplicaCondition {
+public enum ReplicaCondition {
     HEALTHY,
+    SLOW,
     DEGRADED,
+    UNREACHABLE,
     FULL,
     SHUTTING_DOWN,
     /** The broker is fenced or the directory has failed. Such a replica never leads. */
     UNAVAILABLE;
 
-    static ReplicaCondition evaluateReplica(BrokerInfo broker, DirectoryId directoryId) {
+    public static ReplicaCondition evaluateReplica(BrokerInfo broker, DirectoryId directoryId) {
         ReplicaCondition directoryCondition = switch (broker.getDirectoryHealth(directoryId)) {
             case HEALTHY -> HEALTHY;
             case DEGRADED -> DEGRADED;
@@ -23,11 +24,19 @@ enum ReplicaCondition {
         if (broker.fenced() || directoryCondition == UNAVAILABLE) {
             return UNAVAILABLE;
         }
-        return broker.shuttingDown() ? SHUTTING_DOWN : directoryCondition;
+        ReplicaCondition brokerCondition = switch (broker.impairment()) {
+            case null -> HEALTHY;
+            case SLOW_NETWORK, SLOW_PROCESS -> SLOW;
+            case UNREACHABLE_PEERS -> UNREACHABLE;
+        };
+        if (broker.shuttingDown()) {
+            return SHUTTING_DOWN;
+        }
+        return directoryCondition.isBetterThan(brokerCondition) ? brokerCondition : directoryCondition;
     }
 
     /** Evaluates a replica outside the ISR. If its recorded directory is gone, it is rebuilt in another one. */
-    static ReplicaCondition evaluateCandidate(BrokerInfo broker, DirectoryId recordedId) {
+    public static ReplicaCondition evaluateCandidate(BrokerInfo broker, DirectoryId recordedId) {
         return hasDirectory(broker, recordedId)
                 ? evaluateReplica(broker, recordedId)
                 : broker.directories().stream()
@@ -36,22 +45,22 @@ enum ReplicaCondition {
                         .orElse(UNAVAILABLE);
     }
 
-    static boolean hasDirectory(BrokerInfo broker, DirectoryId directoryId) {
+    public static boolean hasDirectory(BrokerInfo broker, DirectoryId directoryId) {
         return broker.directories().stream()
                 .anyMatch(directory -> directory.id().equals(directoryId));
     }
 
     /** A full disk gets none, since the substitutes would fill the other disks too. */
-    boolean needsSubstitute() {
+    public boolean needsSubstitute() {
         return this != HEALTHY && this != FULL;
     }
 
     /** Returns whether the replica works well enough to stay in the ISR until its substitute replaces it. */
-    boolean staysUntilSwap() {
+    public boolean staysUntilSwap() {
         return this == SHUTTING_DOWN;
     }
 
-    boolean isBetterThan(ReplicaCondition other) {
+    public boolean isBetterThan(ReplicaCondition other) {
         return compareTo(other) < 0;
     }
 }

@@ -1,0 +1,130 @@
+package io.runflat.controller.client;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.ClusterClock;
+import io.runflat.common.EventLoop;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.HealthReport;
+import io.runflat.controller.protocol.HealthReport.Delay;
+import io.runflat.controller.protocol.PeerProbe;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.transport.Transport;
+
+/**
+ * Probes one incarnation of a peer. Only one probe is in flight, so a lost packet costs a retransmission timeout, and
+ * loss shows as delay. Time is counted in ticks, so a pause of this process is not the peer's silence. Belongs to the
+ * control loop, except where noted.
+ */
+final class PeerLink implements ControllerLink.Listener {
+    private static final long UNREACHABLE_SILENCE_MS = 700;
+
+    /** Covers a host name lookup and a TLS handshake in a JVM that has just started. */
+    private static final long FIRST_RESPONSE_TIMEOUT_MS = 3_000;
+
+    private final int localBrokerId;
+    private final long formationId;
+    private final BrokerInfo peer;
+    private final String clockName;
+    private final EventLoop loop;
+    private final ClusterClock clusterClock;
+    private final ControllerLink link;
+    private final DelayWindow probeDelays = new DelayWindow();
+    private final DelayWindow replicationDelays = new DelayWindow();
+    private boolean probeInFlight;
+    private boolean awaitingResponse = true;
+    private long remainingSilenceMs = FIRST_RESPONSE_TIMEOUT_MS;
+    private long fencedVersion = -1;
+
+    PeerLink(
+            int localBrokerId,
+            long formationId,
+            BrokerInfo peer,
+            EventLoop loop,
+            Transport transport,
+            ClusterClock clusterClock) {
+        this.localBrokerId = localBrokerId;
+        this.formationId = formationId;
+        this.peer = peer;
+        this.clockName = "broker-" + peer.id();
+        this.loop = loop;
+        this.clusterClock = clusterClock;
+        this.link = new ControllerLink(transport, loop, peer.internalEndpoint(), ControllerServices.PEER_PROBES, this);
+        link.connect();
+    }
+
+    long getPeerEpoch() {
+        return peer.epoch();
+    }
+
+    boolean isUnreachable() {
+        return remainingSilenceMs <= 0;
+    }
+
+    /** Returns whether the peer has reported this broker as fenced in metadata at or after {@code version}. */
+    boolean hasReportedFencingSince(long version) {
+        return fencedVersion >= version;
+    }
+
+    /** Thread-safe. */
+    void addReplicationDelay(long delayNanos) {
+        replicationDelays.addSample(delayNanos);
+    }
+
+    /** Peaks of the replication delay do not count, because one expensive client request causes them too. */
+    HealthReport.Peer createReport() {
+        Delay replication = new Delay(replicationDelays.getDelay().sustainedMs(), 0, 0);
+        return new HealthReport.Peer(peer.id(), probeDelays.getDelay().computeMaximum(replication), isUnreachable());
+    }
+
+    void sendProbe() {
+        awaitingResponse = true;
+        if (!probeInFlight && link.isWritable()) {
+            probeInFlight = true;
+            link.sendMessage(
+                    PeerProbe.CODEC,
+                    new PeerProbe(localBrokerId, loop.getClock().getMonotonicNanos()));
+        }
+    }
+
+    /** Called every {@link ControllerLink#TICK_MS}. */
+    void handleTick() {
+        link.handleTick();
+        if (awaitingResponse) {
+            remainingSilenceMs -= ControllerLink.TICK_MS;
+        }
+    }
+
+    void completeBucket() {
+        probeDelays.completeBucket();
+        replicationDelays.completeBucket();
+    }
+
+    void close() {
+        link.disconnect();
+    }
+
+    @Override
+    public void onConnected() {
+        sendProbe();
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) {
+        PeerProbe.Response response = PeerProbe.Response.CODEC.decode(message);
+        if (response.formationId() != formationId || response.brokerId() != peer.id()) {
+            // Another node has taken over the address. The silence timeout reconnects.
+            return;
+        }
+        probeInFlight = false;
+        awaitingResponse = false;
+        remainingSilenceMs = UNREACHABLE_SILENCE_MS;
+        fencedVersion = response.senderFenced() ? response.metadataVersion() : -1;
+        probeDelays.addSample(loop.getClock().getMonotonicNanos() - response.requestTimeNanos());
+        clusterClock.addReading(clockName, response.wallClockMs(), response.requestTimeNanos());
+    }
+
+    @Override
+    public void onDisconnected() {
+        probeInFlight = false;
+    }
+}

@@ -1,0 +1,29 @@
+package io.runflat.controller.protocol;
+
+import java.util.List;
+
+/**
+ * What a broker has measured about itself and its peers in the last seconds.
+ *
+ * @param schedulingDelay how late its event loops ran, apart from the time that they spent on their own work
+ * @param loopUsagePercent the CPU time of its busiest event loop
+ */
+public record HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
+    /**
+     * @param sustainedMs the mean delay, if that has lasted for 2 s
+     * @param recurringMs a peak that occurred at least three times in 6 s, so that one pause does not count
+     * @param recentPeakMs the highest delay of the last 2 s
+     */
+    public record Delay(int sustainedMs, int recurringMs, int recentPeakMs) {
+        public static final Delay NONE = new Delay(0, 0, 0);
+
+        public Delay computeMaximum(Delay other) {
+            return new Delay(
+                    Math.max(sustainedMs, other.sustainedMs),
+                    Math.max(recurringMs, other.recurringMs),
+                    Math.max(recentPeakMs, other.recentPeakMs));
+        }
+    }
+
+    public record Peer(int brokerId, Delay roundTrip, boolean unreachable) {}
+}

@@ -1,0 +1,162 @@
+package io.runflat.controller.broker;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.controller.broker.ClusterHealth.Outlier;
+import io.runflat.controller.protocol.HealthReport;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.Impairment;
+import io.runflat.metadata.MetadataState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Marks brokers as impaired from the health reports, and clears the mark after a healthy period. */
+final class ImpairmentControl {
+    private static final Logger LOG = LoggerFactory.getLogger(ImpairmentControl.class);
+    private static final long EVALUATION_INTERVAL_MS = 200;
+
+    /** Outlasts the reports that were created during a pause of the peer. */
+    private static final long UNREACHABLE_CONFIRMATION_MS = 600;
+
+    /** A JVM that has just started is slow until its code is compiled. */
+    private static final long WARM_UP_MS = 10_000;
+
+    private static final int BROKERS_PER_SLOW_BROKER = 10;
+
+    /** Allows for one of three racks. */
+    private static final int BROKERS_PER_UNREACHABLE_BROKER = 3;
+
+    interface Writer {
+        void writeImpairment(BrokerInfo broker, @Nullable Impairment impairment);
+    }
+
+    private final MetadataState state;
+    private final IntFunction<BrokerSession> getSession;
+    private final Writer writer;
+    private long elapsedMs;
+
+    ImpairmentControl(MetadataState state, IntFunction<BrokerSession> getSession, Writer writer) {
+        this.state = state;
+        this.getSession = getSession;
+        this.writer = writer;
+    }
+
+    void advanceTime(long tickMs) {
+        elapsedMs += tickMs;
+        if (elapsedMs < EVALUATION_INTERVAL_MS) {
+            return;
+        }
+        ClusterHealth health =
+                new ClusterHealth(collectReports(_ -> true), state.getBrokerOverrides()::getSlowBrokerMinDelayMs);
+        Connectivity connectivity = new Connectivity(collectReports(session -> !session.isUnresponsive()));
+        List<BrokerInfo> brokers =
+                state.getBrokers().stream().filter(broker -> !broker.fenced()).toList();
+        for (BrokerInfo broker : brokers) {
+            updateHistory(broker, health, connectivity);
+        }
+        elapsedMs = 0;
+        if (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)) {
+            demoteUnreachableBroker(brokers, connectivity);
+        }
+        if (countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)) {
+            demoteSlowBroker(brokers, health);
+        }
+    }
+
+    private SortedMap<Integer, HealthReport> collectReports(Predicate<BrokerSession> isIncluded) {
+        SortedMap<Integer, HealthReport> reports = new TreeMap<>();
+        for (BrokerInfo broker : state.getBrokers()) {
+            BrokerSession session = getSession.apply(broker.id());
+            HealthReport report = session.getHealthReport();
+            if (report != null && !broker.fenced() && !broker.shuttingDown() && isIncluded.test(session)) {
+                reports.put(broker.id(), report);
+            }
+        }
+        return reports;
+    }
+
+    private void updateHistory(BrokerInfo broker, ClusterHealth health, Connectivity connectivity) {
+        ImpairmentHistory history = getHistory(broker);
+        boolean hasLostPeers = !findLostPeers(broker, connectivity).isEmpty();
+        Impairment impairment = broker.impairment();
+        boolean isRecovering = impairment != null
+                && !hasLostPeers
+                && (impairment == Impairment.UNREACHABLE_PEERS || health.findOutlier(broker.id()) == null);
+        history.advanceTime(elapsedMs, isRecovering, hasLostPeers);
+        if (impairment != null && history.hasRecovered(impairment)) {
+            CodeProbes.recordHit("controller.impairment_cleared");
+            LOG.info("Broker {} has recovered from {}", broker.id(), impairment);
+            history.recordRecovery();
+            writer.writeImpairment(broker, null);
+        }
+    }
+
+    /** Demotes the broker that has lost the most peers. Of the two ends of one link, it prefers one that is slow anyway. */
+    private void demoteUnreachableBroker(List<BrokerInfo> brokers, Connectivity connectivity) {
+        brokers.stream()
+                .filter(broker -> !isUnreachable(broker.id()))
+                .max(Comparator.<BrokerInfo>comparingInt(
+                                broker -> findLostPeers(broker, connectivity).size())
+                        .thenComparing(broker -> broker.impairment() != null)
+                        .thenComparingInt(BrokerInfo::id))
+                .filter(broker -> getHistory(broker).getLostPeersMs() >= UNREACHABLE_CONFIRMATION_MS)
+                .ifPresent(broker -> {
+                    SortedSet<Integer> lostPeers = findLostPeers(broker, connectivity);
+                    if (!lostPeers.isEmpty()) {
+                        CodeProbes.recordHit("controller.unreachable_broker_demoted");
+                        demoteBroker(
+                                broker.id(),
+                                Impairment.UNREACHABLE_PEERS,
+                                "it cannot exchange messages with brokers " + lostPeers);
+                    }
+                });
+    }
+
+    private void demoteSlowBroker(List<BrokerInfo> brokers, ClusterHealth health) {
+        brokers.stream()
+                .filter(broker -> state.getBroker(broker.id()).impairment() == null
+                        && getSession.apply(broker.id()).getLiveMs() >= WARM_UP_MS)
+                .map(broker -> health.findOutlier(broker.id()))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingInt(Outlier::delayMs))
+                .ifPresent(outlier -> {
+                    CodeProbes.recordHit("controller.slow_broker_demoted");
+                    demoteBroker(outlier.brokerId(), outlier.impairment(), outlier.description());
+                });
+    }
+
+    private void demoteBroker(int brokerId, Impairment impairment, String reason) {
+        LOG.warn("Broker {} gives up its leaderships and ISR seats for {}: {}", brokerId, impairment, reason);
+        BrokerInfo broker = state.getBroker(brokerId);
+        getHistory(broker).recordDemotion();
+        writer.writeImpairment(broker, impairment);
+    }
+
+    /** A peer that is already demoted as unreachable explains its broken links. */
+    private SortedSet<Integer> findLostPeers(BrokerInfo broker, Connectivity connectivity) {
+        return connectivity.findLostPeers(broker.id(), this::isUnreachable);
+    }
+
+    private boolean isUnreachable(int brokerId) {
+        return state.getBroker(brokerId).impairment() == Impairment.UNREACHABLE_PEERS;
+    }
+
+    private long countImpaired(boolean unreachable) {
+        return state.getBrokers().stream()
+                .filter(broker ->
+                        !broker.fenced() && broker.impairment() != null && isUnreachable(broker.id()) == unreachable)
+                .count();
+    }
+
+    private ImpairmentHistory getHistory(BrokerInfo broker) {
+        return getSession.apply(broker.id()).getImpairmentHistory();
+    }
+}

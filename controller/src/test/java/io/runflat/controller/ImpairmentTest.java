@@ -1,0 +1,218 @@
+package io.runflat.controller;
+
+import static io.runflat.metadata.Impairment.SLOW_NETWORK;
+import static io.runflat.metadata.Impairment.SLOW_PROCESS;
+import static io.runflat.metadata.Impairment.UNREACHABLE_PEERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.metadata.Impairment;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Slow and unreachable brokers, from the peers' probes to the controller's decision. */
+class ImpairmentTest {
+    private static final long DETECTION_MS = 4_500;
+
+    private TestCluster cluster;
+    private PartitionId partitionId;
+
+    @ParameterizedTest
+    @CsvSource({"3, 40, 0", "3, 0, 0.03", "3, 40, 0.03", "9, 40, 0", "9, 0, 0.03"})
+    void demotesBrokerWithSlowNetworkAndRestoresIt(int brokerCount, int delayMs, double lossProbability) {
+        startCluster(brokerCount);
+        slowDown(1, delayMs, lossProbability);
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, DETECTION_MS);
+        assertThat(getImpairments()).isEqualTo(Map.of(1, SLOW_NETWORK));
+        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(2, 3);
+        assertImpairmentsStay(40_000);
+
+        cluster.network.clearSlowdowns();
+        assertImpairmentsStay(20_000);
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 7_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 300", "200, 1000", "100, 1500", "80, 100"})
+    void demotesBrokerWithRepeatedPauses(long pauseMs, long periodMs) {
+        startCluster(3);
+        for (long elapsedMs = 0; elapsedMs + periodMs <= DETECTION_MS; elapsedMs += periodMs) {
+            pauseBroker(1, pauseMs);
+            cluster.scheduler.runForMs(periodMs - pauseMs);
+        }
+        assertThat(getImpairments()).containsOnlyKeys(1);
+        assertThat(getImpairments().get(1)).isIn(SLOW_PROCESS, SLOW_NETWORK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 600, 1_000, 1_250, 5_000})
+    void ignoresOnePause(long pauseMs) {
+        startCluster(3);
+        pauseBroker(1, pauseMs);
+        assertImpairmentsStay(10_000);
+        assertThat(getImpairments()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 40, 0", "3, 0, 0.03", "9, 300, 0", "9, 40, 0.03"})
+    void ignoresDelayOfAllBrokers(int brokerCount, int delayMs, double lossProbability) {
+        startCluster(brokerCount);
+        for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
+            slowDown(brokerId, delayMs, lossProbability);
+        }
+        assertImpairmentsStay(60_000);
+    }
+
+    @Test
+    void demotesOnlyTheSlowestOfTwoBrokers() {
+        startCluster(9);
+        slowDown(1, 45, 0);
+        slowDown(6, 150, 0);
+        cluster.scheduler.runForMs(10_000);
+        assertThat(getImpairments()).containsOnlyKeys(6);
+    }
+
+    @Test
+    void relapseDoublesTheHealthyPeriod() {
+        startCluster(3);
+        for (long expectedPeriodMs : new long[] {20_000, 40_000}) {
+            slowDown(1, 40, 0);
+            cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+            cluster.network.clearSlowdowns();
+            assertImpairmentsStay(expectedPeriodMs);
+            cluster.waitUntil(() -> getImpairments().isEmpty(), 7_000);
+        }
+    }
+
+    @Test
+    void admitsSlowBrokerOnlyIfTheIsrNeedsIt() {
+        startCluster(3);
+        slowDown(3, 40, 0);
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).isr().size() == 2, DETECTION_MS);
+        assertThat(cluster.sendProposal(partitionId, Action.CHANGE_ISR, 1, 2, 3))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+        cluster.crashBroker(2);
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        assertThat(cluster.getPartition(partitionId).isr()).containsExactly(1, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void demotesLeaderThatIsCutOffFromItsPeers(boolean blocksOutbound, boolean blocksInbound) {
+        startCluster(3);
+        for (int peerId = 2; peerId <= 3; peerId++) {
+            if (blocksOutbound) {
+                cluster.network.blockLink(getEndpoint(1), getEndpoint(peerId));
+            }
+            if (blocksInbound) {
+                cluster.network.blockLink(getEndpoint(peerId), getEndpoint(1));
+            }
+        }
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, 2_500);
+        assertImpairmentsStay(20_000);
+        assertThat(getImpairments()).isEqualTo(Map.of(1, UNREACHABLE_PEERS));
+        assertThat(isIsolated(1)).isFalse();
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 6_000);
+    }
+
+    @Test
+    void demotesOneEndOfABrokenLink() {
+        startCluster(3);
+        cluster.network.blockLink(getEndpoint(1), getEndpoint(2));
+        cluster.waitUntil(() -> !getImpairments().isEmpty(), 2_000);
+        assertImpairmentsStay(20_000);
+        assertThat(getImpairments()).isEqualTo(Map.of(2, UNREACHABLE_PEERS));
+    }
+
+    @Test
+    void demotesNobodyIfAllLinksAreBroken() {
+        startCluster(3);
+        cluster.network.blockLink(getEndpoint(1), getEndpoint(2));
+        cluster.network.blockLink(getEndpoint(2), getEndpoint(3));
+        cluster.network.blockLink(getEndpoint(3), getEndpoint(1));
+        assertImpairmentsStay(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void brokerThatIsCutOffFromTheControllersIsIsolated(boolean isCutOffFromPeers) {
+        startCluster(3);
+        TestCluster.VOTERS.values().forEach(voter -> cluster.network.blockLink(getEndpoint(1), voter));
+        if (isCutOffFromPeers) {
+            cluster.network.blockLink(getEndpoint(1), getEndpoint(2));
+            cluster.network.blockLink(getEndpoint(1), getEndpoint(3));
+        }
+        cluster.waitUntil(() -> isIsolated(1), 2_000);
+        cluster.scheduler.runForMs(10_000);
+        assertThat(isIsolated(1)).isTrue();
+        assertThat(isIsolated(2)).isFalse();
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> !isIsolated(1), 3_000);
+    }
+
+    @Test
+    void brokersServeAndKeepTheirClockQuorumWhileNoControllerIsUp() {
+        startCluster(3);
+        cluster.controllerProcesses.values().forEach(process -> process.crash());
+        cluster.scheduler.runForMs(20_000);
+        assertThat(isIsolated(1)).isFalse();
+        assertThat(cluster.getBroker(1).lifecycle.getClusterClock().isConfirmed())
+                .isTrue();
+    }
+
+    /** Each broker leads one partition, which its two successors follow. */
+    private void startCluster(int brokerCount) {
+        cluster = new TestCluster(brokerCount);
+        partitionId = cluster.createPartition("topic", 1, 2, 3);
+        for (int index = 1; index < brokerCount; index++) {
+            cluster.createPartition(
+                    "topic-" + index, index + 1, (index + 1) % brokerCount + 1, (index + 2) % brokerCount + 1);
+        }
+        cluster.scheduler.runForMs(10_000);
+    }
+
+    private void slowDown(int brokerId, int delayMs, double lossProbability) {
+        cluster.network.setSlowdown(getEndpoint(brokerId), TimeUnit.MILLISECONDS.toNanos(delayMs), lossProbability);
+    }
+
+    private void pauseBroker(int brokerId, long pauseMs) {
+        cluster.getBroker(brokerId).process.pause();
+        cluster.scheduler.runForMs(pauseMs);
+        cluster.getBroker(brokerId).process.resume();
+    }
+
+    private void assertImpairmentsStay(long durationMs) {
+        Map<Integer, Impairment> expected = getImpairments();
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+            cluster.scheduler.runForMs(100);
+            assertThat(getImpairments()).as("after %d ms", elapsedMs).isEqualTo(expected);
+        }
+    }
+
+    private Map<Integer, Impairment> getImpairments() {
+        Map<Integer, Impairment> impairments = new TreeMap<>();
+        cluster.getImage()
+                .brokers()
+                .forEach((brokerId, broker) -> impairments.compute(brokerId, (_, _) -> broker.impairment()));
+        return impairments;
+    }
+
+    private boolean isIsolated(int brokerId) {
+        return cluster.getBroker(brokerId).lifecycle.getPeerMonitor().isIsolated();
+    }
+
+    private Endpoint getEndpoint(int brokerId) {
+        return cluster.getBroker(brokerId).endpoint;
+    }
+}
