@@ -284,6 +284,36 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",instance="b1",severity="warning"}', value: 1}]
 
+  - name: RunflatBrokerImpaired
+    interval: 1m
+    input_series:
+      - {series: 'runflat_cluster_broker_impaired{job="healthy",instance="c1",broker="2",cause="slow_network"}', values: '0x25 1 0x14'}
+      - {series: 'runflat_cluster_broker_impaired{job="faulty",instance="c1",broker="2",cause="slow_network"}', values: '1x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatBrokerImpaired", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",broker="2",cause="slow_network",severity="warning"}', value: 1}]
+
+  - name: RunflatClockSkew
+    interval: 1m
+    input_series:
+      - {series: 'runflat_clock_skew_seconds{job="healthy",instance="b1",node="controller-1"}', values: '0.1x40'}
+      - {series: 'runflat_clock_skew_seconds{job="faulty",instance="b1",node="controller-1"}', values: '-60x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatClockSkew", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",node="controller-1",severity="warning"}', value: 1}]
+
+  - name: RunflatClockUnconfirmed
+    interval: 1m
+    input_series:
+      - {series: 'runflat_clock_confirmed{job="healthy",instance="b1"}', values: '1x40'}
+      - {series: 'runflat_clock_confirmed{job="faulty",instance="b1"}', values: '0x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatClockUnconfirmed", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="b1",severity="warning"}', value: 1}]
+
   - name: RunflatCertificateExpiring
     interval: 1m
     input_series:

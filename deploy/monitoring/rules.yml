@@ -200,6 +200,29 @@ groups:
           summary: "{{ $labels.instance }} uses over 80% of its file descriptors."
           description: "Raise LimitNOFILE, or set max.connections."
 
+      - alert: RunflatBrokerImpaired
+        expr: max by (job, broker, cause) (avg_over_time(runflat_cluster_broker_impaired[10m])) > 0.3
+        labels: {severity: warning}
+        annotations:
+          summary: "Broker {{ $labels.broker }} is demoted for {{ $labels.cause }}."
+          description: "The active controller's log has the measured delays or the unreachable peers. Check that machine's network and CPU."
+
+      - alert: RunflatClockSkew
+        expr: max by (job, node) (abs(runflat_clock_skew_seconds)) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.node }} differs from the other nodes' by {{ $value | humanizeDuration }}."
+          description: "Repair its time synchronization. One wrong clock deletes nothing early, but it sets LogAppendTime timestamps."
+
+      - alert: RunflatClockUnconfirmed
+        expr: runflat_clock_confirmed == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} knows too few clocks of other nodes, so it deletes nothing by time."
+          description: "Restore its connections to the controllers, or finish their upgrade."
+
       - alert: RunflatCertificateExpiring
         expr: runflat_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -154,6 +154,11 @@ public final class KafkaServer implements AutoCloseable {
         return limits.memory();
     }
 
+    /** Closes the current connections, without waiting. Their clients refresh their metadata, and may connect again. */
+    public void closeConnections() {
+        channels.forEach(Channel::close);
+    }
+
     /** Closes all current and future connections, without waiting. */
     @Override
     public void close() {

@@ -10,6 +10,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.Impairment;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +54,7 @@ record ClusterReport(
             @Nullable String rack,
             String address,
             String state,
+            @Nullable Impairment impairment,
             boolean cordoned,
             long replicaCount,
             long substituteCount,
@@ -64,6 +66,7 @@ record ClusterReport(
         boolean isHealthy() {
             return (cordoned && replicaCount + substituteCount == 0)
                     || (state.equals("serving")
+                            && impairment == null
                             && directories.stream()
                                     .allMatch(directory -> directory.health() == DirectoryHealth.HEALTHY));
         }
@@ -111,21 +114,31 @@ record ClusterReport(
 
     String describeHealth() {
         return "%s: %d of %d controllers, %d of %d brokers; %d partitions: %d offline, %d below min.insync.replicas, %d under-replicated, %d damaged, %d reassigning%s"
-                .formatted(
-                        health,
-                        controllers.stream().filter(Controller::isHealthy).count(),
-                        controllers.size(),
-                        brokers.stream().filter(Broker::isHealthy).count(),
-                        brokers.size(),
-                        partitionCount,
-                        offlinePartitions.size(),
-                        belowMinIsrPartitions.size(),
-                        underReplicatedPartitions.size(),
-                        damagedPartitions.size(),
-                        reassigningPartitions.size(),
-                        substitutedPartitions.isEmpty()
-                                ? ""
-                                : ", " + substitutedPartitions.size() + " with substitutes");
+                        .formatted(
+                                health,
+                                controllers.stream()
+                                        .filter(Controller::isHealthy)
+                                        .count(),
+                                controllers.size(),
+                                brokers.stream().filter(Broker::isHealthy).count(),
+                                brokers.size(),
+                                partitionCount,
+                                offlinePartitions.size(),
+                                belowMinIsrPartitions.size(),
+                                underReplicatedPartitions.size(),
+                                damagedPartitions.size(),
+                                reassigningPartitions.size(),
+                                substitutedPartitions.isEmpty()
+                                        ? ""
+                                        : ", " + substitutedPartitions.size() + " with substitutes")
+                + describeImpairments();
+    }
+
+    private String describeImpairments() {
+        return brokers.stream()
+                .filter(broker -> broker.impairment() != null)
+                .map(broker -> "; broker " + broker.id() + " is demoted for " + broker.impairment())
+                .collect(Collectors.joining());
     }
 
     void printText(PrintWriter output) {
@@ -176,7 +189,9 @@ record ClusterReport(
                 broker.id(),
                 broker.address(),
                 Objects.toString(broker.rack(), "-"),
-                broker.state(),
+                broker.impairment() == null
+                        ? broker.state()
+                        : broker.state() + "," + broker.impairment().name().toLowerCase(Locale.ROOT),
                 broker.replicaCount(),
                 broker.substituteCount(),
                 broker.leaderCount(),
@@ -208,6 +223,7 @@ record ClusterReport(
                 broker.rack(),
                 broker.internalEndpoint().toString(),
                 broker.fenced() ? "fenced" : unfencedState,
+                broker.fenced() ? null : broker.impairment(),
                 image.overrides().isCordoned(broker.id()),
                 partitions.stream()
                         .filter(partition ->

@@ -48,7 +48,7 @@ final class PeerLink implements ControllerLink.Listener {
         this.clockName = "broker-" + peer.id();
         this.loop = loop;
         this.clusterClock = clusterClock;
-        this.link = new ControllerLink(transport, loop, peer.internalEndpoint(), ControllerServices.PEER_PROBES, this);
+        this.link = new ControllerLink(transport, loop, peer::internalEndpoint, ControllerServices.PEER_PROBES, this);
         link.connect();
     }
 

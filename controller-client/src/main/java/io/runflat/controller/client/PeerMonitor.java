@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +46,7 @@ public final class PeerMonitor {
     private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
     private final List<SchedulingMonitor> schedulingMonitors = new CopyOnWriteArrayList<>();
-    private final List<Consumer<Boolean>> isolationListeners = new CopyOnWriteArrayList<>();
+    private final List<Runnable> isolationListeners = new CopyOnWriteArrayList<>();
     private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
@@ -84,8 +83,8 @@ public final class PeerMonitor {
         return isolated;
     }
 
-    /** {@code listener} gets each change of {@link #isIsolated}, on the control loop. */
-    public void addIsolationListener(Consumer<Boolean> listener) {
+    /** {@code listener} runs on the control loop each time that the broker becomes isolated. */
+    public void addIsolationListener(Runnable listener) {
         isolationListeners.add(listener);
     }
 
@@ -183,10 +182,10 @@ public final class PeerMonitor {
         if (isolated) {
             CodeProbes.recordHit("controller.broker_isolated");
             LOG.warn("Broker {} refuses clients: it has no lease from a controller, and {}", brokerId, reason);
+            isolationListeners.forEach(Runnable::run);
         } else {
             LOG.info("Broker {} accepts clients again", brokerId);
         }
-        isolationListeners.forEach(listener -> listener.accept(isolated));
     }
 
     private @Nullable String findIsolationReason() {

@@ -1,7 +1,9 @@
 package io.runflat.server.metrics;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.protocol.HealthReport;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.network.ClientMemory;
 import io.runflat.kafka.network.MemoryBudget;
@@ -30,6 +32,9 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         if (broker == null || broker.fenced()) {
             return Optional.of("the broker is fenced");
         }
+        if (node.getLifecycle().getPeerMonitor().isIsolated()) {
+            return Optional.of("the broker is cut off from the controllers and refuses clients");
+        }
         boolean haveAllFailed =
                 node.getDirectories().stream().allMatch(directory -> directory.getHealth() == DirectoryHealth.FAILED);
         return haveAllFailed ? Optional.of("every directory of log.dirs has failed") : Optional.empty();
@@ -38,6 +43,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
     @Override
     public void collectMetrics(Scrape scrape) {
         collectRequestMetrics(scrape);
+        collectPeerMetrics(scrape);
         config.getDirectories().forEach(path -> collectDirectoryMetrics(scrape, path));
         ClusterImage image = node.getLifecycle().getImage();
         scrape.addValue(Metric.METADATA_VERSION, image.version());
@@ -51,6 +57,28 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
                         .flatMap(topic -> topic.partitions().stream())
                         .filter(partition -> partition.replicas().contains(config.getNodeId()))
                         .map(this::getReplicaState));
+    }
+
+    private void collectPeerMetrics(Scrape scrape) {
+        ClusterClock clock = node.getLifecycle().getClusterClock();
+        scrape.addFlag(Metric.CLOCK_CONFIRMED, clock.isConfirmed());
+        clock.getSkewsMs()
+                .forEach((name, skewMs) -> scrape.addValue(
+                        Metric.CLOCK_SKEW_SECONDS,
+                        skewMs / 1e3,
+                        name.equals(ClusterClock.LOCAL_NODE) ? "broker-" + config.getNodeId() : name));
+        HealthReport report = node.getLifecycle().getPeerMonitor().createReport();
+        scrape.addValue(
+                Metric.SCHEDULING_DELAY_SECONDS, report.schedulingDelay().sustainedMs() / 1e3, "sustained");
+        scrape.addValue(
+                Metric.SCHEDULING_DELAY_SECONDS, report.schedulingDelay().recurringMs() / 1e3, "recurring");
+        for (HealthReport.Peer peer : report.peers()) {
+            scrape.addValue(
+                    Metric.PEER_DELAY_SECONDS, peer.roundTrip().sustainedMs() / 1e3, peer.brokerId(), "sustained");
+            scrape.addValue(
+                    Metric.PEER_DELAY_SECONDS, peer.roundTrip().recurringMs() / 1e3, peer.brokerId(), "recurring");
+            scrape.addFlag(Metric.PEER_UNREACHABLE, peer.unreachable(), peer.brokerId());
+        }
     }
 
     private ReplicaState getReplicaState(PartitionInfo partition) {

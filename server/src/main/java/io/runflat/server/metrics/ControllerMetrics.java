@@ -5,6 +5,7 @@ import io.runflat.controller.Controller;
 import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,15 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
                 Metric.CLUSTER_BROKERS,
                 BrokerState.class,
                 image.brokers().values().stream().map(ControllerMetrics::getBrokerState));
+        for (BrokerInfo broker : image.brokers().values()) {
+            for (Impairment cause : Impairment.values()) {
+                scrape.addFlag(
+                        Metric.CLUSTER_BROKER_IMPAIRED,
+                        !broker.fenced() && broker.impairment() == cause,
+                        broker.id(),
+                        cause);
+            }
+        }
         scrape.addCounts(
                 Metric.CLUSTER_PARTITIONS,
                 PartitionState.class,

@@ -87,6 +87,24 @@ enum Metric {
             BROKER, COUNTER, "Proposals of this broker's leaders to remove a lagging or disconnected follower."),
     GROUP_MEMORY_BYTES(BROKER, GAUGE, "Estimated heap of the consumer groups, which `group.memory.bytes` limits."),
     CONTROLLER_CONNECTED(BROKER, GAUGE, "1 if the broker knows the active controller."),
+    CLOCK_CONFIRMED(BROKER, GAUGE, "1 if the broker knows enough clocks of other nodes to delete data by time."),
+    CLOCK_SKEW_SECONDS(
+            BROKER,
+            GAUGE,
+            "How far a node's clock is ahead of the median of the clocks that the broker knows.",
+            "node"),
+    SCHEDULING_DELAY_SECONDS(
+            BROKER,
+            GAUGE,
+            "How long the event loops were paused or waited for a CPU: the `sustained` mean or the `recurring` peak.",
+            "statistic"),
+    PEER_DELAY_SECONDS(
+            BROKER,
+            GAUGE,
+            "The round trip to a peer: the `sustained` mean or the `recurring` peak.",
+            "peer",
+            "statistic"),
+    PEER_UNREACHABLE(BROKER, GAUGE, "1 if an unfenced peer does not answer probes.", "peer"),
     REPLICAS(
             BROKER,
             GAUGE,
@@ -107,6 +125,12 @@ enum Metric {
             GAUGE,
             "Registered brokers that are `serving`, `shutting_down` or `fenced`. Active controller only.",
             "state"),
+    CLUSTER_BROKER_IMPAIRED(
+            CONTROLLER,
+            GAUGE,
+            "1 while a broker is demoted for a `slow_network`, a `slow_process` or `unreachable_peers`. Active controller only.",
+            "broker",
+            "cause"),
     CLUSTER_PARTITIONS(
             CONTROLLER,
             GAUGE,

@@ -98,6 +98,11 @@ public final class BrokerNode {
                 && !lifecycle.getPeerMonitor().isIsolated();
     }
 
+    /** Runs {@code listener} on the control loop whenever the broker stops accepting clients. */
+    public void addIsolationListener(Runnable listener) {
+        lifecycle.getPeerMonitor().addIsolationListener(listener);
+    }
+
     public List<DataDirectory> getDirectories() {
         return directories;
     }

@@ -15,7 +15,7 @@ public enum Scenario {
     /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
     HANDOVERS(0),
     /** One broker is cut off from the controllers only. No client waits for more than 5 s. */
-    CONTROLLER_ISOLATION(0);
+    CONTROLLER_ISOLATION(1);
 
     private final int weight;
 

@@ -46,6 +46,7 @@ final class SimulatedListener {
                         HEAP_BYTES,
                         _ -> workerLoop,
                         broker.cluster.getScheduler().createRandom()));
+        node.addIsolationListener(server::closeConnections);
         for (int index = 0; index < broker.cluster.getConfig().maxShardCount(); index++) {
             Shard shard = shards.get(index % shards.size());
             transport.registerService(
@@ -76,12 +77,12 @@ final class SimulatedListener {
                 SecurityConfig.DISABLED);
     }
 
-    /** Like the production listener, closes connections until the broker has its first metadata. */
+    /** Like the production listener, closes connections while the broker accepts no clients. */
     private ConnectionListener acceptConnection(Connection connection, Shard shard) {
         SimulatedChannel channel = new SimulatedChannel(
                 broker.cluster.allocateConnectionId(), connection, shard.getLoop(), loops, broker.random);
         channel.config().setAllocator(broker.getProcess().getAllocator());
-        if (node.getShards().getImage().brokers().isEmpty()) {
+        if (!node.isAcceptingClients()) {
             var _ = channel.close();
         } else {
             server.acceptChannel(channel, NAME, shard.getIndex());
