@@ -1,6 +1,7 @@
 package io.runflat.common;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.zip.CRC32C;
 
 /** Accessors for the header of a version 2 record batch that starts at {@code index} of a buffer. */
@@ -27,6 +28,12 @@ public final class RecordBatches {
 
     /** An attribute that Kafka does not define and that no producer can set. */
     private static final short PLACEHOLDER_FLAG = 0x4000;
+
+    /** The batch at {@code index} is valid only during the call. */
+    public interface BatchHandler {
+        /** Returns whether to continue. */
+        boolean handleBatch(ByteBuf buffer, int index);
+    }
 
     private RecordBatches() {}
 
@@ -111,7 +118,7 @@ public final class RecordBatches {
                 buffer, index, (short) (getAttributes(buffer, index) | LOG_APPEND_TIME_FLAG), timestampMs);
     }
 
-    /** Appends a batch without records or timestamp that occupies {@code offsetCount} offsets. */
+    /** Appends a gap batch: one without records, timestamp or producer that occupies {@code offsetCount} offsets. */
     public static void writeEmptyBatch(ByteBuf output, int leaderEpoch, long baseOffset, int offsetCount) {
         int index = output.writerIndex();
         output.writeZero(HEADER_SIZE);
@@ -122,7 +129,7 @@ public final class RecordBatches {
     }
 
     /**
-     * Appends a batch that stands for lost records and is never served to a client. Returns its end offset, which is
+     * Appends a batch with which protocol and format version 1 describe lost records. Returns its end offset, which is
      * below {@code endOffset} if one batch cannot span that many.
      *
      * @param maxTimestampMs an upper bound for the lost records
@@ -136,6 +143,45 @@ public final class RecordBatches {
         output.setInt(index + LENGTH, output.writerIndex() - index - LEADER_EPOCH);
         setAttributesAndMaxTimestamp(output, index, PLACEHOLDER_FLAG, maxTimestampMs);
         return getEndOffset(output, index);
+    }
+
+    /** Returns whether the batch has the form that {@link #writeEmptyBatch} writes. */
+    public static boolean isGap(ByteBuf buffer, int index) {
+        return getSize(buffer, index) == HEADER_SIZE
+                && getRecordCount(buffer, index) == 0
+                && getProducerId(buffer, index) == NO_PRODUCER_ID
+                && !isPlaceholder(buffer, index);
+    }
+
+    /** Returns a new gap batch for those offsets of the one at {@code index} that are in the range. */
+    public static ByteBuf clipGap(ByteBuf buffer, int index, long startOffset, long endOffset) {
+        long baseOffset = Math.max(startOffset, getBaseOffset(buffer, index));
+        int offsetCount = (int) (Math.min(endOffset, getEndOffset(buffer, index)) - baseOffset);
+        ByteBuf output = Unpooled.buffer(HEADER_SIZE);
+        writeEmptyBatch(output, getLeaderEpoch(buffer, index), baseOffset, offsetCount);
+        return output;
+    }
+
+    /**
+     * Passes to {@code handler} the valid batches from {@code startIndex} to {@code endIndex} that have offsets in the
+     * range, with gap batches clipped to it. Returns false if the handler has ended the iteration.
+     */
+    public static boolean visitBatches(
+            ByteBuf buffer, int startIndex, int endIndex, long startOffset, long endOffset, BatchHandler handler) {
+        for (int index = startIndex;
+                index < endIndex && getBaseOffset(buffer, index) < endOffset;
+                index += getSize(buffer, index)) {
+            if (getEndOffset(buffer, index) <= startOffset) {
+                continue;
+            }
+            boolean continues = isGap(buffer, index)
+                    ? handler.handleBatch(clipGap(buffer, index, startOffset, endOffset), 0)
+                    : handler.handleBatch(buffer, index);
+            if (!continues) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public static boolean isPlaceholder(ByteBuf buffer, int index) {

@@ -13,8 +13,11 @@ import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.protocol.RepairResponse;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.storage.LogConfig;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RangeData;
 import io.runflat.storage.SnapshotPiece;
+import io.runflat.storage.WriteTimes;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
@@ -90,8 +93,11 @@ class FollowerFuzzTest extends FuzzTest {
                 true,
                 FormatVersion.CURRENT,
                 fixture.follower.getLog().createSnapshot().encodePiece(0).history());
-        ByteBuf repair = Unpooled.buffer().writeZero(RepairResponse.SIZE);
-        RecordBatches.writeEmptyBatch(repair, 0, 0, 2);
+        ByteBuf batches = Unpooled.buffer();
+        RecordBatches.writeEmptyBatch(batches, 0, 0, 2);
+        ByteBuf repair = Unpooled.buffer();
+        new RepairResponse(0, 0, 0, new RangeData.Records(batches, new OffsetRange(0, 2), 2, WriteTimes.UNKNOWN))
+                .writeTo(repair, 2);
         return List.of(
                 createSeed(message -> {
                     writeData(message, streamId, 3);

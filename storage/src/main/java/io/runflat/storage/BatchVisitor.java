@@ -9,4 +9,7 @@ public interface BatchVisitor {
 
     /** {@code endOffset} is exclusive. */
     void visitCorruptRange(long startOffset, long endOffset);
+
+    /** The replica has not copied these offsets from a peer yet. {@code endOffset} is exclusive. */
+    void visitAbsentRange(long startOffset, long endOffset);
 }

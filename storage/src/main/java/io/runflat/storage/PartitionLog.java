@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public interface PartitionLog {
     interface Listener {
-        /** The durable position advanced. */
+        /** The durable position or the {@link LogRanges#getContiguousDurableOffset contiguous durable offset} advanced. */
         void onDurableAdvanced();
 
-        /** A read that returned {@link ReadStatus#PENDING} may now have another result, or retention has
+        /** A read that returned {@link ReadStatus#PENDING} may now have another result, a range was replaced, or retention has
          * raised the start offset. */
         void onReadReady();
 
@@ -69,7 +69,8 @@ public interface PartitionLog {
 
     /**
      * Copies one valid batch whose base offset is {@link #getEndOffset} and whose leader epoch is {@link #getEndEpoch}.
-     * The caller has checked {@link LogStore#hasCapacity}.
+     * The caller has checked {@link LogStore#hasCapacity}. A placeholder from a leader with protocol version 1 has the effect
+     * of {@link #appendLostRange}.
      */
     void appendBatch(ByteBuf source, int index, int length);
 
@@ -113,6 +114,24 @@ public interface PartitionLog {
     void resetTo(LogSnapshot snapshot);
 
     /**
+     * Continues from {@code snapshot.start()} and keeps all data, which becomes committed. The offsets in between are
+     * absent. This log must be a prefix of the snapshot's source. The start offset rises only to the snapshot's first epoch
+     * marker, below which the source has deleted everything. The durable position advances once the skip is durable.
+     *
+     * @param absentBytes the estimated size of the skipped batches
+     * @throws io.runflat.common.MalformedDataException if the snapshot is invalid, does not start after the end of this
+     *     log, or contradicts its last epoch; the log is then unchanged
+     */
+    void skipTo(LogSnapshot snapshot, long absentBytes);
+
+    /**
+     * Continues after {@code lost}, which starts at {@link #getEndOffset}, and commits up to its end. Needs no capacity.
+     *
+     * @throws io.runflat.common.MalformedDataException if {@code lost} is invalid; the log is then unchanged
+     */
+    void appendLostRange(LostRange lost);
+
+    /**
      * Passes to {@code sink} whole batches, from the one that contains {@code offset} up to {@code endOffset}
      * (exclusive, a batch boundary), of at most {@code maxBytes} in total. May stop early where the cached data ends.
      * Requires {@code startOffset <= offset <= endOffset <= getEndOffset()}, or {@code offset} inside the first batch.
@@ -128,4 +147,6 @@ public interface PartitionLog {
     void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback);
 
     LogDamage getDamage();
+
+    LogRanges getRanges();
 }

@@ -8,5 +8,7 @@ public enum ReadStatus {
     /** The first batch is corrupt or the directory has failed. */
     FAILED,
     /** No replica could supply the first batch; see {@link LogDamage}. */
-    LOST
+    LOST,
+    /** This replica has not copied the first batch from a peer yet. The log's listener is told when a range arrives. */
+    ABSENT
 }

@@ -1,7 +1,6 @@
 package io.runflat.storage;
 
 import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.DirectoryId;
@@ -93,7 +92,7 @@ final class DirectoryImage {
         OffsetRange range = log.getDamage().findCorruptRange(0);
         storage.repairRange(log, batches.subList((int) range.startOffset(), (int) range.endOffset()));
         storage.assertLogEndsWith(log, batches);
-        assertThat(storage.listFiles(".repair")).isNotEmpty();
+
         return new DirectoryImage(storage, batches);
     }
 

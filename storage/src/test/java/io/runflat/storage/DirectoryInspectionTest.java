@@ -97,6 +97,11 @@ final class DirectoryInspectionTest {
             }
 
             @Override
+            public void visitAbsentRange(long startOffset, long endOffset) {
+                throw new AssertionError("Unexpected absent range at offset " + startOffset);
+            }
+
+            @Override
             public void visitCorruptRange(long startOffset, long endOffset) {
                 LongStream.range(startOffset, endOffset).forEach(corruptOffsets::add);
             }

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ScrubTest {
     private static final int BATCH_SIZE = 333;
     private static final int BATCH_COUNT = 600;
-    private static final int INDEX_ENTRY_SIZE = 28;
+
     private static final long BYTES_PER_SECOND = 20_000;
     private static final long PASS_MS = 1_000L * BATCH_SIZE * BATCH_COUNT / BYTES_PER_SECOND;
     private static final long INTERVAL_MS = 600_000;
@@ -57,7 +55,8 @@ final class ScrubTest {
         storage.restartAfterPowerLoss();
         assertThat(getDamage().findCorruptRange(0)).isEqualTo(range);
 
-        storage.repairRange(storage.findLog(0), batches.subList((int) range.startOffset(), (int) range.endOffset()));
+        // The power loss took the unsynced index, so the corruption now hides the rest of its segment too.
+        repairAllRanges(() -> BATCH_COUNT / 10);
         assertThat(storage.directory.getDamagedPartitions()).isEmpty();
         storage.assertLogEndsWith(storage.findLog(0), batches);
     }
@@ -116,28 +115,21 @@ final class ScrubTest {
         assertThat(storage.directory.getDamagedPartitions()).hasSize(1);
     }
 
-    /** A repair moves batches forward and pads the rest, which a seek to the next index entry does not read. */
+    /** A scan from the start of the old file would end at the corruption that the replacement has left there. */
     @Test
-    void corruptPaddingBeforeAnIndexEntryIsRepaired() throws IOException {
-        storage.fileSystem.deleteIfExists(segments.getFirst());
-        storage.startDirectory().repairRange(storage.findLog(0), batches);
-        ByteBuffer index = ByteBuffer.wrap(DirectoryImage.readFile(storage, getIndexPath(segments.getFirst())));
-        byte[] content = DirectoryImage.readFile(storage, segments.getFirst());
-        long[] paddingPositions = IntStream.range(1, index.limit() / INDEX_ENTRY_SIZE)
-                .mapToLong(slot -> index.getLong(slot * INDEX_ENTRY_SIZE + Long.BYTES) - 1)
-                .filter(position -> content[(int) position] == -1 && content[(int) position - 1] == -1)
-                .distinct()
-                .toArray();
-        assertThat(paddingPositions).isNotEmpty();
-        storage.closeDirectory();
-        for (long position : paddingPositions) {
-            storage.fileSystem.corruptByte(segments.getFirst(), position);
-        }
+    void dataAfterAReplacedRangeStaysReadableWithoutTheIndex() throws IOException {
+        storage.fileSystem.corruptByte(segments.get(1), 100);
         storage.startDirectory();
         waitForPasses(1);
-        repairAllRanges(() -> 1);
+        OffsetRange range = getDamage().findCorruptRange(0);
+        storage.repairRange(storage.findLog(0), batches.subList((int) range.startOffset(), (int) range.endOffset()));
+        storage.closeDirectory();
+        storage.fileSystem.deleteIfExists(getIndexPath(segments.get(1)));
+        storage.startDirectory();
+        waitForPasses(2);
 
-        assertThat(DirectoryImage.readFile(storage, segments.getFirst())).isEqualTo(content);
+        assertThat(storage.directory.getDamagedPartitions()).isEmpty();
+        storage.assertLogEndsWith(storage.findLog(0), batches);
     }
 
     @Test

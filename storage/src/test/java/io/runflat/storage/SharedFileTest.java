@@ -126,7 +126,7 @@ final class SharedFileTest {
         }
 
         repairAndCheck();
-        assertThat(storage.listFiles(".repair")).isNotEmpty();
+        assertThat(reportedRanges).isNotEmpty();
     }
 
     @Test

@@ -171,10 +171,21 @@ final class SimulatedStorage {
 
     /** Acts as a peer, and waits until the result is published. */
     void repairRange(PartitionLog log, List<TestBatch> batches) {
-        CompletableFuture<Void> finished = new CompletableFuture<>();
-        log.getDamage().repairRange(TestBatch.encodeBatches(batches), () -> finished.complete(null));
-        scheduler.runUntilComplete(finished);
+        replaceRange(
+                log,
+                batches.getFirst().baseOffset(),
+                batches.getLast().getEndOffset(),
+                TestBatch.encodeBatches(batches));
         scheduler.runForMs(config.timing().tickMs() + 1);
+    }
+
+    /** Returns whether the range was replaced. */
+    boolean replaceRange(PartitionLog log, long startOffset, long endOffset, ByteBuf data) {
+        CompletableFuture<Boolean> replaced = new CompletableFuture<>();
+        RangeWriter writer = log.getRanges().createWriter(startOffset, endOffset, WorkClass.BACKFILL);
+        writer.appendData(data, () -> {});
+        writer.commitRange(null, replaced::complete);
+        return scheduler.runUntilComplete(replaced);
     }
 
     void assertLogEndsWith(PartitionLog log, List<TestBatch> expected) {

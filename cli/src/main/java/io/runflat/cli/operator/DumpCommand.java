@@ -5,6 +5,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.DecodedRecord;
 import io.runflat.storage.BatchVisitor;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.directory.DirectoryInspection;
 import io.runflat.storage.log.InspectedLog;
 import java.io.IOException;
@@ -191,6 +192,14 @@ final class DumpCommand extends OperatorCommand {
             if (startOffset <= toOffset) {
                 hasFoundDamage = true;
                 printProgress(new CorruptRange(partitionId, startOffset, endOffset).toString());
+            }
+        }
+
+        @Override
+        public void visitAbsentRange(long startOffset, long endOffset) {
+            if (startOffset <= toOffset) {
+                printProgress(partitionId + " has not copied " + new OffsetRange(startOffset, endOffset)
+                        + " from its peers yet");
             }
         }
 

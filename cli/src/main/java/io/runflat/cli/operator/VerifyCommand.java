@@ -5,6 +5,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.local.Units;
 import io.runflat.storage.BatchVisitor;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.directory.DirectoryInspection;
 import io.runflat.storage.log.InspectedLog;
 import java.io.IOException;
@@ -109,6 +110,12 @@ final class VerifyCommand extends OperatorCommand {
         @Override
         public void visitCorruptRange(long startOffset, long endOffset) {
             corruptRanges.add(new CorruptRange(partitionId, startOffset, endOffset));
+        }
+
+        @Override
+        public void visitAbsentRange(long startOffset, long endOffset) {
+            printProgress(
+                    partitionId + " has not copied " + new OffsetRange(startOffset, endOffset) + " from its peers yet");
         }
     }
 }

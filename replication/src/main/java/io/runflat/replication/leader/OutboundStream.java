@@ -12,6 +12,7 @@ import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import java.util.Objects;
@@ -246,7 +247,9 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
             if (status == ReadStatus.LOST) {
                 // The follower refuses reads of these offsets too, but can replicate all that follows.
                 CodeProbes.recordHit("replication.placeholder_sent");
-                sentOffset = log.getDamage().writePlaceholder(sentOffset, endOffset, message);
+                LostRange lost = log.getDamage().describeLostRange(sentOffset, endOffset);
+                lost.writePlaceholder(message, sentEpoch);
+                sentOffset = lost.range().endOffset();
                 status = ReadStatus.OK;
             }
         }

@@ -1,24 +1,90 @@
 package io.runflat.replication.protocol;
 
+import static io.runflat.common.Checks.checkFormat;
+
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.LogPosition;
+import io.runflat.common.RecordBatches;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.RangeData;
+import io.runflat.storage.WriteTimes;
 
 /**
- * The header of the answer to a {@link RepairRequest}. Batches may follow, from the requested offset or the start offset.
+ * The answer to a {@link RepairRequest}.
  *
- * @param missingEndOffset the replica is certain to have no good copy from the requested offset up to this one
+ * @param startOffset the start offset of the replica's log
+ * @param offset the offset that {@code data} answers for: the requested one, or a higher one for an anchor
+ * @param leaderEpoch the epoch of the first batch, if there is one
  */
-public record RepairResponse(long startOffset, long missingEndOffset) {
-    public static final int SIZE = 2 * Long.BYTES;
-    /** The replica cannot tell whether it has the batches. */
-    public static final RepairResponse UNAVAILABLE = new RepairResponse(0, 0);
+public record RepairResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
+    public static final int MAX_HEADER_SIZE = 8 * Long.BYTES + Integer.BYTES;
 
-    public static RepairResponse readFrom(ByteBuf message) {
-        return new RepairResponse(Fields.readLong(message), Fields.readLong(message));
+    public static RepairResponse createUnavailable(long offset) {
+        return new RepairResponse(0, offset, LogPosition.NO_EPOCH, new RangeData.Unavailable());
     }
 
-    /** Overwrites the first {@link #SIZE} readable bytes. */
-    public void setIn(ByteBuf message) {
-        message.setLong(message.readerIndex(), startOffset)
-                .setLong(message.readerIndex() + Long.BYTES, missingEndOffset);
+    /** The result refers to {@code message}. */
+    public static RepairResponse readFrom(ByteBuf message, RepairRequest request, int protocolVersion) {
+        long startOffset = Fields.readLong(message);
+        long missingEndOffset = Fields.readLong(message);
+        long offset = protocolVersion == 1 ? request.offset() : Fields.readLong(message);
+        checkFormat(
+                request.offset() <= offset && offset <= Math.max(request.offset(), request.anchorOffset()),
+                "Repair response offset does not match the request",
+                offset,
+                request);
+        if (!message.isReadable()) {
+            RangeData data =
+                    missingEndOffset > offset ? new RangeData.Missing(missingEndOffset) : new RangeData.Unavailable();
+            return new RepairResponse(startOffset, offset, LogPosition.NO_EPOCH, data);
+        }
+        if (protocolVersion == 1) {
+            RangeData data = readVersion1Batches(message);
+            return new RepairResponse(
+                    startOffset, offset, RecordBatches.getLeaderEpoch(message, message.readerIndex()), data);
+        }
+        Fields.requireBytes(message, Integer.BYTES);
+        int leaderEpoch = message.readInt();
+        OffsetRange range = new OffsetRange(Fields.readLong(message), Fields.readLong(message));
+        long heldEndOffset = Fields.readLong(message);
+        WriteTimes times = new WriteTimes(Fields.readLong(message), Fields.readLong(message));
+        checkFormat(
+                0 <= range.startOffset()
+                        && range.startOffset() < range.endOffset()
+                        && range.endOffset() <= heldEndOffset,
+                "Repair response has an invalid range and held end offset",
+                range,
+                heldEndOffset);
+        return new RepairResponse(
+                startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times));
+    }
+
+    public void writeTo(ByteBuf message, int protocolVersion) {
+        message.writeLong(startOffset).writeLong(data instanceof RangeData.Missing(long endOffset) ? endOffset : 0);
+        if (protocolVersion > 1) {
+            message.writeLong(offset);
+        }
+        if (data instanceof RangeData.Records(ByteBuf bytes, OffsetRange range, long heldEndOffset, WriteTimes times)) {
+            if (protocolVersion > 1) {
+                message.writeInt(leaderEpoch).writeLong(range.startOffset()).writeLong(range.endOffset());
+                message.writeLong(heldEndOffset).writeLong(times.writeTimeMs()).writeLong(times.compactionTimeMs());
+            }
+            message.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
+        }
+    }
+
+    private static RangeData readVersion1Batches(ByteBuf message) {
+        long endOffset = 0;
+        for (int index = message.readerIndex();
+                index < message.writerIndex();
+                index += RecordBatches.getSize(message, index)) {
+            checkFormat(
+                    RecordBatches.isValid(message, index, message.writerIndex()),
+                    "Repair response has an invalid batch at index",
+                    index);
+            endOffset = RecordBatches.getEndOffset(message, index);
+        }
+        OffsetRange range = new OffsetRange(RecordBatches.getBaseOffset(message, message.readerIndex()), endOffset);
+        return new RangeData.Records(message, range, Long.MAX_VALUE, WriteTimes.UNKNOWN);
     }
 }

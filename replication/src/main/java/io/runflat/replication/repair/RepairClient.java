@@ -1,7 +1,6 @@
 package io.runflat.replication.repair;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
@@ -12,29 +11,26 @@ import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
 import io.runflat.transport.Transport;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to one peer's {@link RepairService}, with at most one open request. */
 final class RepairClient implements ConnectionListener {
-    static final long TIMEOUT_MS = 2_000;
 
-    /** {@code batches} is valid only during the call. */
-    interface ResponseHandler {
-        void onResponse(RepairResponse response, ByteBuf batches);
-    }
-
-    private record OpenRequest(ResponseHandler handler, ScheduledTask timeout) {}
+    private record OpenRequest(RepairRequest request, Consumer<RepairResponse> handler, ScheduledTask timeout) {}
 
     private final int peerId;
-    private final PartitionId partitionId;
+
     private final EventLoop loop;
     private final Connection connection;
     private @Nullable OpenRequest openRequest;
+    private boolean connected;
     private boolean closed;
 
     RepairClient(BrokerInfo peer, PartitionId partitionId, EventLoop loop, Transport transport) {
         this.peerId = peer.id();
-        this.partitionId = partitionId;
+
         this.loop = loop;
         String serviceName = RepairRequest.getServiceName(partitionId.getShardIndex(peer.shardCount()));
         this.connection = transport.connect(peer.internalEndpoint(), serviceName, loop, this);
@@ -44,23 +40,27 @@ final class RepairClient implements ConnectionListener {
         return !closed && brokerId == peerId;
     }
 
-    /** A timeout or a lost connection yields {@link RepairResponse#UNAVAILABLE}. */
-    void requestBatches(long offset, ResponseHandler handler) {
-        openRequest = new OpenRequest(handler, loop.scheduleMs(TIMEOUT_MS, this::close));
-        ByteBuf message = connection.allocateMessage(RepairRequest.SIZE);
-        new RepairRequest(partitionId, offset).writeTo(message);
-        connection.send(message);
+    /** A timeout or a lost connection yields an unavailable response. The response is valid only during the call. */
+    void sendRequest(RepairRequest request, long timeoutMs, Consumer<RepairResponse> handler) {
+        openRequest = new OpenRequest(request, handler, loop.scheduleMs(timeoutMs, this::close));
+        sendOpenRequest();
     }
 
     void close() {
         closed = true;
         connection.close();
-        completeRequest(RepairResponse.UNAVAILABLE, Unpooled.EMPTY_BUFFER);
+        completeRequest(request -> RepairResponse.createUnavailable(request.offset()));
+    }
+
+    @Override
+    public void onConnected() {
+        connected = true;
+        sendOpenRequest();
     }
 
     @Override
     public void onMessage(ByteBuf message) {
-        completeRequest(RepairResponse.readFrom(message), message);
+        completeRequest(request -> RepairResponse.readFrom(message, request, connection.getProtocolVersion()));
     }
 
     @Override
@@ -68,12 +68,22 @@ final class RepairClient implements ConnectionListener {
         close();
     }
 
-    private void completeRequest(RepairResponse response, ByteBuf batches) {
-        OpenRequest request = openRequest;
-        openRequest = null;
-        if (request != null) {
-            request.timeout().cancel();
-            request.handler().onResponse(response, batches);
+    /** The encoding depends on the protocol version, which is known only once the peer has accepted the connection. */
+    private void sendOpenRequest() {
+        if (connected && openRequest != null) {
+            ByteBuf message = connection.allocateMessage(RepairRequest.MAX_SIZE);
+            openRequest.request().writeTo(message, connection.getProtocolVersion());
+            connection.send(message);
+        }
+    }
+
+    private void completeRequest(Function<RepairRequest, RepairResponse> responseSource) {
+        OpenRequest open = openRequest;
+        if (open != null) {
+            RepairResponse response = responseSource.apply(open.request());
+            openRequest = null;
+            open.timeout().cancel();
+            open.handler().accept(response);
         }
     }
 }

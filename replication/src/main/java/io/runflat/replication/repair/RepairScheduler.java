@@ -1,45 +1,60 @@
 package io.runflat.replication.repair;
 
 import io.runflat.common.EventLoop;
-import io.runflat.common.PartitionId;
-import io.runflat.metadata.BrokerInfo;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
-/** Lets the damaged replicas of one shard take turns, which bounds the memory and the I/O of their repairs. */
+/** Bounds the running fetches of one shard, and with them their memory. Repairs do not wait for backfills. */
 public final class RepairScheduler {
-    private static final int MAX_RUNNING_STEPS = 2;
+    private static final int MAX_RUNNING_REPAIRS = 2;
+    private static final int MAX_RUNNING_BACKFILLS = 2;
 
-    private final EventLoop loop;
-    private final Transport transport;
-    private final Queue<Runnable> queuedSteps = new ArrayDeque<>();
-    private int runningCount;
+    /** Runs steps in submission order. */
+    static final class StepQueue {
+        private final EventLoop loop;
+        private final int maxRunningCount;
+        private final Deque<Runnable> queuedSteps = new ArrayDeque<>();
+        private int runningCount;
+
+        StepQueue(EventLoop loop, int maxRunningCount) {
+            this.loop = loop;
+            this.maxRunningCount = maxRunningCount;
+        }
+
+        /** {@code step} runs in a later task, and must lead to one call of {@link #completeStep}. */
+        void submitStep(Runnable step) {
+            queuedSteps.add(step);
+            startSteps();
+        }
+
+        /** Does nothing unless {@code step} is queued. */
+        void moveToFront(Runnable step) {
+            if (queuedSteps.remove(step)) {
+                queuedSteps.addFirst(step);
+            }
+        }
+
+        void completeStep() {
+            runningCount--;
+            startSteps();
+        }
+
+        private void startSteps() {
+            while (runningCount < maxRunningCount && !queuedSteps.isEmpty()) {
+                runningCount++;
+                loop.execute(queuedSteps.remove());
+            }
+        }
+    }
+
+    final Transport transport;
+    final StepQueue repairs;
+    final StepQueue backfills;
 
     public RepairScheduler(EventLoop loop, Transport transport) {
-        this.loop = loop;
         this.transport = transport;
-    }
-
-    RepairClient connectToPeer(BrokerInfo peer, PartitionId partitionId) {
-        return new RepairClient(peer, partitionId, loop, transport);
-    }
-
-    /** {@code step} runs in a later task, and must lead to one call of {@link #completeStep}. */
-    void submitStep(Runnable step) {
-        queuedSteps.add(step);
-        startSteps();
-    }
-
-    void completeStep() {
-        runningCount--;
-        startSteps();
-    }
-
-    private void startSteps() {
-        while (runningCount < MAX_RUNNING_STEPS && !queuedSteps.isEmpty()) {
-            runningCount++;
-            loop.execute(queuedSteps.remove());
-        }
+        this.repairs = new StepQueue(loop, MAX_RUNNING_REPAIRS);
+        this.backfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
     }
 }

@@ -1,4 +1,4 @@
-/** Replaces corrupt segment data with the same batches from another replica. Owned by the shard's event loop. */
+/** Replaces corrupt and absent ranges of a log with data from other replicas. Owned by the shard's event loop. */
 @NullMarked
 package io.runflat.replication.repair;
 

@@ -4,12 +4,12 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.runflat.common.RecordBatches;
+import io.runflat.storage.LostRange;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a {@link ProducerTable} remembers of one batch. The payload of a placeholder lists these for the lost batches, in
+ * What a {@link ProducerTable} remembers of one batch. A lost range lists these for the lost batches, in
  * offset order, so that a replica without those batches still recognizes their retries and successors.
  */
 public record BatchSequence(long baseOffset, long producerId, short producerEpoch, int baseSequence, int recordCount) {
@@ -24,20 +24,22 @@ public record BatchSequence(long baseOffset, long producerId, short producerEpoc
         return output;
     }
 
-    /** Decodes the payload of the placeholder at {@code index}, which may come from a peer. */
-    public static List<BatchSequence> decodeSequences(ByteBuf buffer, int index) {
-        int payloadBytes = RecordBatches.getSize(buffer, index) - RecordBatches.HEADER_SIZE;
-        checkFormat(payloadBytes % SIZE == 0, "Invalid size of a placeholder's payload", payloadBytes);
-        ByteBuf input = buffer.slice(index + RecordBatches.HEADER_SIZE, payloadBytes);
+    /** {@code lost} may come from a peer. */
+    public static List<BatchSequence> decodeSequences(LostRange lost) {
+        checkFormat(
+                lost.sequences().length % SIZE == 0,
+                "Invalid size of a lost range's sequences",
+                lost.sequences().length);
+        ByteBuf input = Unpooled.wrappedBuffer(lost.sequences());
         List<BatchSequence> sequences = new ArrayList<>();
-        long minOffset = RecordBatches.getBaseOffset(buffer, index);
-        long endOffset = RecordBatches.getEndOffset(buffer, index);
+        long minOffset = lost.range().startOffset();
+        long endOffset = lost.range().endOffset();
         while (input.isReadable()) {
             BatchSequence sequence = new BatchSequence(
                     input.readLong(), input.readLong(), input.readShort(), input.readInt(), input.readInt());
             checkFormat(
                     sequence.baseOffset >= minOffset && sequence.baseOffset < endOffset && sequence.producerId >= 0,
-                    "Invalid sequence in a placeholder",
+                    "Invalid sequence in a lost range",
                     sequence);
             minOffset = sequence.baseOffset + 1;
             sequences.add(sequence);

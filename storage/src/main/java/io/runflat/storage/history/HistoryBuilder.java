@@ -45,4 +45,11 @@ public final class HistoryBuilder {
         epochTable.replaceMarkers(markers);
         producerTable.replaceWith(producers);
     }
+
+    /** Returns the last epoch that starts at or below {@code offset}, or {@link LogPosition#NO_EPOCH}. */
+    public int findEpochOfOffset(long offset) {
+        EpochTable table = new EpochTable(() -> offset);
+        table.replaceMarkers(markers);
+        return table.findEpochOfOffset(offset);
+    }
 }

@@ -5,8 +5,8 @@ import io.runflat.common.EventLoop;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.ReadResult;
-import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -25,17 +25,17 @@ final class ColdCache {
 
     /** Verified batches from a segment, and the file position after them. */
     static final class Window {
-        final ColdLogReader owner;
+        private final Consumer<Window> onRemoved;
         final Chunk chunk;
         final long endPosition;
-        /** See {@link ColdLogReader#startRead}. */
+        /** The position in the log's tail up to which its growth was deducted from the cost of reads. */
         final long chargedPosition;
 
         private long lastUseMs;
 
-        Window(ColdLogReader owner, Chunk chunk, long endPosition, long chargedPosition) {
+        Window(Consumer<Window> onRemoved, Chunk chunk, long endPosition, long chargedPosition) {
             this.chargedPosition = chargedPosition;
-            this.owner = owner;
+            this.onRemoved = onRemoved;
             this.chunk = chunk;
             this.endPosition = endPosition;
         }
@@ -80,7 +80,7 @@ final class ColdCache {
 
     /** {@code query} is evaluated when it starts. {@code callback} runs on the shard's loop. */
     void submitQuery(
-            Segment segment,
+            Extent extent,
             EpochHistory epochs,
             long costBytes,
             Supplier<SegmentQuery> query,
@@ -88,7 +88,7 @@ final class ColdCache {
         waitingCount++;
         Runnable enqueueQuery = () -> {
             waitingCount--;
-            queuedQueries.add(() -> startQuery(segment, epochs, query.get(), callback));
+            queuedQueries.add(() -> startQuery(extent, epochs, query.get(), callback));
             startQueuedQueries();
         };
         if (costBytes > 0) {
@@ -120,7 +120,7 @@ final class ColdCache {
         activeWindows.remove(window);
         consumedWindows.remove(window);
         usedBytes -= window.chunk.getCapacityBytes();
-        window.owner.forgetWindow(window);
+        window.onRemoved.accept(window);
         window.chunk.releaseBuffer();
     }
 
@@ -143,11 +143,11 @@ final class ColdCache {
         }
     }
 
-    private void startQuery(Segment segment, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
+    private void startQuery(Extent extent, EpochHistory epochs, SegmentQuery query, Consumer<ReadResult> callback) {
         runningCount++;
         services.segmentReader()
                 .submitQuery(
-                        segment,
+                        extent,
                         epochs,
                         query,
                         result -> loop.execute(() -> {

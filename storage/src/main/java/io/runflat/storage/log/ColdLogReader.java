@@ -6,11 +6,10 @@ import io.runflat.storage.ReadStatus;
 import io.runflat.storage.io.BackgroundBudget;
 import io.runflat.storage.log.ColdCache.Window;
 import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.ReadResult;
-import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -24,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class ColdLogReader {
     private static final int MAX_FREE_READS = 8;
 
-    private final WalBackedLog log;
+    private final JournaledLog log;
+    private final DamageTracker damage;
     private final ColdCache cache;
     private final NavigableMap<Long, Window> windowsByBaseOffset = new TreeMap<>();
     private final Set<Long> loadingOffsets = new HashSet<>();
 
-    ColdLogReader(WalBackedLog log, ColdCache cache) {
+    ColdLogReader(JournaledLog log, DamageTracker damage, ColdCache cache) {
+        this.damage = damage;
         this.log = log;
         this.cache = cache;
     }
@@ -46,7 +47,7 @@ final class ColdLogReader {
         cache.recordUse(window, endPosition == chunk.getSizeBytes());
         long nextOffset = chunk.getEndOffset();
         if (endPosition > chunk.getSizeBytes() / 2
-                && nextOffset < log.state.tail.getFirstOffset()
+                && log.state.tail.findChunk(nextOffset) == null
                 && findChunk(nextOffset) == null) {
             startRead(nextOffset);
         }
@@ -57,29 +58,29 @@ final class ColdLogReader {
      * is charged to the background budget. Its window records up to which tail position the growth was deducted.
      */
     ReadStatus startRead(long offset) {
-        Segment segment = log.state.segments.findSegment(offset);
-        if (segment == null || cache.getServices().context().status().isStopped()) {
+        Extent extent = log.state.extents.findExtent(offset);
+        if (extent == null || cache.getServices().context().status().isStopped()) {
             return ReadStatus.FAILED;
         }
-        ReadStatus damageStatus = log.damage.checkOffset(segment, offset);
+        ReadStatus damageStatus = damage.checkOffset(extent, offset);
         if (damageStatus != null) {
             return damageStatus;
         }
         if (loadingOffsets.add(offset)) {
             CodeProbes.recordHit("storage.cold_read");
             Window previous = findPreviousWindow(offset);
-            long positionHint = previous != null && offset > segment.baseOffset()
+            long positionHint = previous != null && offset > extent.startOffset()
                     ? previous.endPosition
                     : SegmentQuery.UNKNOWN_POSITION;
             int sizeBytes = cache.getReadAheadBytes();
-            long costBytes = BackgroundBudget.computeOperationCost(Math.min(sizeBytes, segment.batchBytes()));
+            long costBytes = BackgroundBudget.computeOperationCost(Math.min(sizeBytes, extent.getSizeBytes()));
             long tailPosition = log.state.tail.getEndPosition();
             long growthBytes = previous == null
                     ? 0
                     : Math.clamp(tailPosition - previous.chargedPosition, 0, MAX_FREE_READS * costBytes);
             long chargedPosition = tailPosition - Math.max(0, growthBytes - costBytes);
             submitQuery(
-                    segment,
+                    extent,
                     costBytes - growthBytes,
                     () -> new SegmentQuery.ReadBatches(offset, positionHint, sizeBytes),
                     result -> completeRead(offset, chargedPosition, result));
@@ -87,16 +88,20 @@ final class ColdLogReader {
         return ReadStatus.PENDING;
     }
 
-    /** Reports corruption to the listener. The result is {@code Unavailable} if the log's data was discarded meanwhile. */
-    void submitQuery(Segment segment, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
-        submitQuery(segment, BackgroundBudget.computeOperationCost(2L * segment.indexIntervalBytes()), query, callback);
+    /** Reports corruption to the listener. The result is {@code Unavailable} if the extent was removed meanwhile. */
+    void submitQuery(Extent extent, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
+        submitQuery(
+                extent,
+                BackgroundBudget.computeOperationCost(2L * extent.segment().indexIntervalBytes()),
+                query,
+                callback);
     }
 
     private void submitQuery(
-            Segment segment, long costBytes, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
-        int generation = log.getGeneration();
-        cache.submitQuery(segment, log.state.epochs.createCopy(), costBytes, query, result -> {
-            if (generation != log.getGeneration()) {
+            Extent extent, long costBytes, Supplier<SegmentQuery> query, Consumer<ReadResult> callback) {
+
+        cache.submitQuery(extent, log.state.epochs.createCopy(), costBytes, query, result -> {
+            if (!log.containsExtent(extent)) {
                 if (result instanceof ReadResult.Batches batches) {
                     batches.chunk().releaseBuffer();
                 }
@@ -104,17 +109,21 @@ final class ColdLogReader {
                 return;
             }
             if (result instanceof ReadResult.Corrupt range) {
-                log.damage.recordCorruption(range);
+                damage.recordCorruption(extent, range);
             }
             callback.accept(result);
         });
     }
 
-    void clearWindows() {
-        List.copyOf(windowsByBaseOffset.values()).forEach(cache::removeWindow);
+    /** Removes the windows that have offsets in the range. */
+    void removeWindows(long startOffset, long endOffset) {
+        windowsByBaseOffset.headMap(endOffset).values().stream()
+                .filter(window -> window.chunk.getEndOffset() > startOffset)
+                .toList()
+                .forEach(cache::removeWindow);
     }
 
-    void forgetWindow(Window window) {
+    private void forgetWindow(Window window) {
         windowsByBaseOffset.remove(window.chunk.getBaseOffset());
     }
 
@@ -130,7 +139,7 @@ final class ColdLogReader {
             if (replaced != null) {
                 cache.removeWindow(replaced);
             }
-            Window window = new Window(this, chunk, endPosition, chargedPosition);
+            Window window = new Window(this::forgetWindow, chunk, endPosition, chargedPosition);
             cache.addWindow(window);
             windowsByBaseOffset.put(chunk.getBaseOffset(), window);
         }

@@ -22,24 +22,26 @@ public final class ImageCollector {
         void completeShard();
     }
 
-    private final ShardLogStore store;
+    private final ShardResources shard;
+    private final SegmentFlusher flusher;
     private final ImageSink sink;
     private final Queue<WalBackedLog> readyLogs = new ArrayDeque<>();
     private int flushingCount;
     private boolean captureRunning = true;
 
-    ImageCollector(ShardLogStore store, ImageSink sink) {
-        this.store = store;
+    ImageCollector(ShardResources shard, SegmentFlusher flusher, ImageSink sink) {
+        this.shard = shard;
+        this.flusher = flusher;
         this.sink = sink;
     }
 
     void collectImages(Collection<WalBackedLog> logs) {
         for (WalBackedLog log : logs) {
-            if (log.state.tail.getFlushableBytes() < store.config.segments().relogLimitBytes()) {
+            if (log.state.tail.getFlushableBytes() < shard.config.segments().relogLimitBytes()) {
                 readyLogs.add(log);
             } else {
                 flushingCount++;
-                store.flusher.flushCompletely(log, () -> addFlushedLog(log));
+                flusher.flushCompletely(log.core, () -> addFlushedLog(log));
             }
         }
         captureReadyLogs();
@@ -50,7 +52,7 @@ public final class ImageCollector {
         readyLogs.add(log);
         if (!captureRunning) {
             captureRunning = true;
-            store.loop.execute(this::captureReadyLogs);
+            shard.loop.execute(this::captureReadyLogs);
         }
     }
 
@@ -60,7 +62,7 @@ public final class ImageCollector {
         long stateBytes = 0;
         while (!readyLogs.isEmpty() && images.size() < MAX_LOGS_PER_TURN && stateBytes < MAX_STATE_BYTES_PER_TURN) {
             WalBackedLog log = readyLogs.remove();
-            if (!log.isClosed()) {
+            if (!log.core.isClosed()) {
                 images.add(log.createImage());
                 stateBytes += images.getLast().state().length
                         + images.getLast().history().getVersion1SizeBytes();
@@ -69,8 +71,8 @@ public final class ImageCollector {
         if (!images.isEmpty()) {
             sink.acceptImages(
                     images,
-                    () -> store.loop.execute(() -> {
-                        images.forEach(image -> store.memory.unpinRuns(image.unflushedRuns()));
+                    () -> shard.loop.execute(() -> {
+                        images.forEach(image -> shard.memory.unpinRuns(image.unflushedRuns()));
                         captureReadyLogs();
                     }));
         } else if (flushingCount == 0) {

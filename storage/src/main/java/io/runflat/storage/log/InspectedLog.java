@@ -4,8 +4,9 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.BatchVisitor;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.memory.Chunk;
-import io.runflat.storage.segment.Segment;
+import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.SegmentReader;
 import java.io.IOException;
 
@@ -44,26 +45,36 @@ public final class InspectedLog {
         return log.getSegments().size();
     }
 
-    /** Visits the segments and then the data that is only in the WAL, from the batch that contains {@code fromOffset}. */
+    /** Visits the log from the batch that contains {@code fromOffset}, including the data that is only in the WAL. */
     public void visitBatches(long fromOffset, BatchVisitor visitor) throws IOException {
         long offset = Math.max(fromOffset, getStartOffset());
-        for (Segment segment : log.getSegments()) {
-            if (segment.endOffset() > offset) {
-                if (!reader.scanSegment(segment, log.epochs, offset, visitor)) {
-                    return;
-                }
-                offset = segment.endOffset();
+        boolean continues = true;
+        while (continues && offset < log.tail.getEndOffset()) {
+            Extent extent = log.extents.findExtent(offset);
+            Chunk chunk = log.tail.findChunk(offset);
+            if (extent != null && extent.isHeld()) {
+                continues = reader.scanExtent(extent, log.epochs, offset, visitor);
+                offset = extent.endOffset();
+            } else if (chunk != null) {
+                int index = chunk.findPosition(offset);
+                continues = visitor.visitBatch(chunk.getBuffer(), index);
+                offset = RecordBatches.getEndOffset(chunk.getBuffer(), index);
+            } else {
+                offset = visitHole(
+                        offset, extent == null ? log.tail.findNextOffset(offset) : extent.endOffset(), visitor);
             }
         }
-        for (Chunk chunk = log.tail.findChunk(offset); chunk != null; chunk = log.tail.findChunk(offset)) {
-            int index = chunk.findPosition(offset);
-            if (RecordBatches.isPlaceholder(chunk.getBuffer(), index)) {
-                visitor.visitCorruptRange(
-                        chunk.getOffsetAt(index), RecordBatches.getEndOffset(chunk.getBuffer(), index));
-            } else if (!visitor.visitBatch(chunk.getBuffer(), index)) {
-                return;
-            }
-            offset = RecordBatches.getEndOffset(chunk.getBuffer(), index);
+    }
+
+    /** Returns the end of the lost or absent range at {@code offset}. */
+    private long visitHole(long offset, long holeEndOffset, BatchVisitor visitor) {
+        OffsetRange lost = log.integrity.lostRanges.findRange(offset);
+        if (lost != null && lost.containsOffset(offset)) {
+            visitor.visitCorruptRange(offset, Math.min(holeEndOffset, lost.endOffset()));
+            return Math.min(holeEndOffset, lost.endOffset());
         }
+        long endOffset = lost == null ? holeEndOffset : Math.min(holeEndOffset, lost.startOffset());
+        visitor.visitAbsentRange(offset, endOffset);
+        return endOffset;
     }
 }

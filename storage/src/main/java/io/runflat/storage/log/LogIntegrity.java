@@ -20,6 +20,11 @@ final class LogIntegrity {
         return !isDamaged() && scrubOffset == 0 && scrubSequence == 0;
     }
 
+    /** Returns the end of the corrupt or lost range that contains {@code offset}, or {@code offset} if there is none. */
+    long findEndOfDamage(long offset) {
+        return Math.max(corruptRanges.findEndOfRange(offset), lostRanges.findEndOfRange(offset));
+    }
+
     /** Returns whether any of the offsets was damaged. */
     boolean removeDamage(long startOffset, long endOffset) {
         boolean wasCorrupt = corruptRanges.removeRange(startOffset, endOffset);

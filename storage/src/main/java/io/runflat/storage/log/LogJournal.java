@@ -110,8 +110,11 @@ final class LogJournal {
     }
 
     private EntryHeader createHeader(EntryHeader.Type type) {
-        // A reset moves the committed offset by itself; replay would apply the new value to the old data.
-        long committedOffset = type == EntryHeader.Type.RESET ? 0 : state.tail.getCommittedOffset();
+        // These move the committed offset by themselves; replay would apply the new value to the old data.
+        long committedOffset = switch (type) {
+            case RESET, SKIP, LOST_RANGE -> 0;
+            default -> state.tail.getCommittedOffset();
+        };
         return new EntryHeader(type, state.logId, ++state.version, committedOffset);
     }
 

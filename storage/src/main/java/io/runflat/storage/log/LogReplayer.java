@@ -7,10 +7,12 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
+import io.runflat.storage.LostRange;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.Replacement;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentFiles;
 import io.runflat.storage.segment.SegmentWriter;
@@ -117,6 +119,9 @@ public final class LogReplayer {
                 }
                 log.resetTo(start);
             }
+            case SKIP -> log.skipTo(LogState.decodePosition(payload), payload.readLong());
+            case LOST_RANGE -> log.appendLostRange(LostRange.readFrom(payload), nowMs);
+            case REPLACE -> log.replaceRange(Replacement.decodeReplacement(log.partitionId, payload, formatVersion));
             case INTEGRITY -> log.restoreIntegrity(payload, formatVersion);
             case DELETE -> removeLog(log);
             case CREATE, BARRIER -> throw new IllegalStateException("Unexpected WAL entry " + header);
@@ -152,13 +157,15 @@ public final class LogReplayer {
             return;
         }
         CodeProbes.recordHit("storage.flush_during_recovery");
-        List<BatchRun> runs = log.tail.pinUnflushedRuns(log.tail.getCommittedOffset(), Long.MAX_VALUE);
+        long offset = log.tail.getFlushedOffset();
+        List<BatchRun> runs = log.tail.pinUnflushedRuns(
+                Math.min(log.tail.getCommittedOffset(), log.tail.findContiguousEnd(offset)), Long.MAX_VALUE);
         try {
-            Segment segment = log.segments.findAppendableSegment(WalBackedLog.DEFAULT_CONFIG, 0, 0);
-            if (segment == null) {
-                segment = segmentFiles.createSegment(log.partitionId, log.tail.getFlushedOffset());
+            Segment segment = log.extents.findAppendableSegment(offset);
+            if (segment == null || segment.batchBytes() >= JournaledLog.DEFAULT_CONFIG.segmentBytes()) {
+                segment = segmentFiles.createSegment(log.partitionId, offset);
             }
-            log.completeFlush(segmentWriter.appendRuns(segment, runs, List.of()));
+            log.completeFlush(segment, segmentWriter.appendRuns(segment, runs, List.of()));
         } catch (DiskFullException e) {
             diskFull = true;
         }

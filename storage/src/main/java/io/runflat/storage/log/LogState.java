@@ -12,6 +12,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.BatchSequence;
@@ -23,15 +24,19 @@ import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.memory.TailChunk;
+import io.runflat.storage.segment.Extent;
+import io.runflat.storage.segment.Replacement;
 import io.runflat.storage.segment.Segment;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of one log and its mutations, without I/O. Live operations and WAL replay call the same methods. Owned by
  * recovery, then by the shard's event loop.
  *
- * <p>The segments end at the tail's flushed offset. Each {@code nowMs} is monotonic time.
+ * <p>The extents and the unflushed tail together cover all offsets. Each {@code nowMs} is monotonic time.
  */
 public final class LogState {
     final PartitionId partitionId;
@@ -39,14 +44,14 @@ public final class LogState {
     final LogTail tail;
     final EpochTable epochs;
     final ProducerTable producers = new ProducerTable();
-    final SegmentList segments = new SegmentList();
+    final ExtentMap extents = new ExtentMap();
     final LogIntegrity integrity = new LogIntegrity();
 
     /** The version of the last WAL entry. */
     long version;
 
-    /** The tail has no placeholder at or above this offset. */
-    long placeholderEndOffset;
+    /** Changes when all data is discarded, which voids the writes in flight. */
+    private int generation;
 
     /** The pieces of a snapshot so far. Appending to the log abandons them. */
     private @Nullable HistoryBuilder receivedHistory;
@@ -64,7 +69,11 @@ public final class LogState {
     }
 
     public List<Segment> getSegments() {
-        return segments.getSegments();
+        return extents.listSegments();
+    }
+
+    int getGeneration() {
+        return generation;
     }
 
     long getStartOffset() {
@@ -76,7 +85,7 @@ public final class LogState {
     }
 
     long getSizeBytes() {
-        return segments.getBatchBytes() + tail.getFlushableBytes() + tail.getUncommittedBytes();
+        return extents.getHeldBytes() + tail.getFlushableBytes() + tail.getUncommittedBytes();
     }
 
     void appendMarker(int epoch) {
@@ -93,15 +102,72 @@ public final class LogState {
                 "Base offset is not the end offset",
                 baseOffset,
                 tail.getEndOffset());
-        if (RecordBatches.isPlaceholder(source, index)) {
-            BatchSequence.decodeSequences(source, index).forEach(batch -> producers.recordLostBatch(batch, nowMs));
-            long endOffset = RecordBatches.getEndOffset(source, index);
-            placeholderEndOffset = Math.max(placeholderEndOffset, endOffset);
-            integrity.lostRanges.addRange(baseOffset, endOffset);
-        }
+
         receivedHistory = null;
         producers.recordBatch(source, index, nowMs);
         return tail.appendBatch(source, index, length);
+    }
+
+    void appendLostRange(LostRange lost, long nowMs) {
+        OffsetRange range = lost.range();
+        checkFormat(
+                range.startOffset() == tail.getEndOffset() && range.endOffset() > range.startOffset(),
+                "Lost range does not follow the end offset",
+                range,
+                tail.getEndOffset());
+        BatchSequence.decodeSequences(lost).forEach(batch -> producers.recordLostBatch(batch, nowMs));
+        receivedHistory = null;
+        appendHole(range.endOffset(), 0, lost.maxTimestampMs());
+        integrity.lostRanges.addRange(range.startOffset(), range.endOffset());
+    }
+
+    /** Continues from {@code start} with the received history, and keeps the data. Returns the unused segments. */
+    List<Segment> skipTo(LogPosition start, long absentBytes) {
+        LogPosition end = new LogPosition(epochs.getEndEpoch(), tail.getEndOffset());
+        checkFormat(
+                start.offset() > end.offset() && start.epoch() >= Math.max(0, end.epoch()) && absentBytes >= 0,
+                "Skip has an invalid target, log end or size",
+                start,
+                end,
+                absentBytes);
+        int lastEpoch = epochs.findEpochOfOffset(end.offset() - 1);
+        int sourceEpoch = getReceivedHistory().findEpochOfOffset(end.offset() - 1);
+        checkFormat(
+                lastEpoch == sourceEpoch || lastEpoch == LogPosition.NO_EPOCH || sourceEpoch == LogPosition.NO_EPOCH,
+                "The last batch has another epoch in the snapshot",
+                lastEpoch,
+                sourceEpoch);
+        installReceivedHistory(start);
+        producers.removeBatchesFrom(start.offset());
+        appendHole(start.offset(), absentBytes, Long.MAX_VALUE);
+        long firstMarkerOffset = Objects.requireNonNull(epochs.findNextMarker(LogPosition.NO_EPOCH))
+                .offset();
+        advanceStartOffset(firstMarkerOffset, firstMarkerOffset);
+        return removeSegmentsBelowStart();
+    }
+
+    /** Returns the unused segments. */
+    List<Segment> replaceRange(Replacement replacement) {
+        Segment segment = replacement.segment();
+        checkState(
+                segment.endOffset() <= tail.getCommittedOffset(),
+                "Replacement ends above the committed offset",
+                segment.endOffset(),
+                tail.getCommittedOffset());
+        List<Segment> unused = new ArrayList<>(extents.replaceRange(replacement));
+        integrity.removeDamage(segment.baseOffset(), segment.endOffset());
+        unused.addAll(removeSegmentsBelowStart());
+        if (segment.baseOffset() <= startOffset) {
+            advanceStartOffset(startOffset, segment.baseOffset());
+        }
+        return unused;
+    }
+
+    private void appendHole(long endOffset, long sizeBytes, long maxTimestampMs) {
+        OffsetRange range = new OffsetRange(tail.getEndOffset(), endOffset);
+        extents.addLast(Extent.coverSegment(Segment.createHole(partitionId, range, sizeBytes, maxTimestampMs)));
+        tail.skipTo(endOffset);
+        producers.advanceCommittedOffset(endOffset);
     }
 
     void truncateTo(LogPosition position) {
@@ -133,11 +199,11 @@ public final class LogState {
         startOffset = Math.max(startOffset, offset);
         firstBatchOffset = Math.max(firstBatchOffset, knownBoundary);
         Chunk chunk = tail.findChunk(startOffset);
-        Segment segment = segments.findSegment(startOffset);
+        Extent extent = extents.findExtent(startOffset);
         if (chunk != null) {
             firstBatchOffset = chunk.getOffsetAt(chunk.findPosition(startOffset));
         } else {
-            firstBatchOffset = Math.max(firstBatchOffset, segment != null ? segment.baseOffset() : startOffset);
+            firstBatchOffset = Math.max(firstBatchOffset, extent != null ? extent.startOffset() : startOffset);
         }
         epochs.removeEpochsEndingBelow(firstBatchOffset);
         integrity.removeDamage(0, firstBatchOffset);
@@ -160,24 +226,30 @@ public final class LogState {
     }
 
     void recordMissingSegment(Segment segment) {
-        integrity.corruptRanges.addRange(Math.max(segment.baseOffset(), firstBatchOffset), segment.endOffset());
+        for (Extent extent : extents.listExtents(segment.baseOffset(), segment.endOffset())) {
+            if (extent.isHeld() && extent.segment().id() == segment.id()) {
+                integrity.corruptRanges.addRange(Math.max(extent.startOffset(), firstBatchOffset), extent.endOffset());
+            }
+        }
     }
 
     /** Returns the removed segments. */
     List<Segment> removeSegmentsBelowStart() {
-        return segments.removeBelow(startOffset);
+        return extents.removeBelow(startOffset);
     }
 
-    void completeFlush(Segment segment) {
-        segments.putLast(segment);
-        tail.advanceFlushedOffset(segment.endOffset());
+    /** Returns the unused segments. */
+    List<Segment> completeFlush(Segment target, Segment written) {
+        tail.advanceFlushedOffset(written.endOffset());
+        return extents.completeFlush(target, written);
     }
 
     /** Frees the memory and returns all segments. */
     List<Segment> discardData(long newEndOffset) {
+        generation++;
         tail.resetTo(newEndOffset);
         integrity.removeDamage(0, Long.MAX_VALUE);
-        return segments.removeBelow(Long.MAX_VALUE);
+        return extents.removeAll();
     }
 
     /** {@code offset} is a batch boundary from the first batch to the committed offset. */
@@ -231,7 +303,7 @@ public final class LogState {
         encodePartitionId(partitionId, output).writeLong(logId).writeLong(version);
         output.writeLong(startOffset).writeLong(firstBatchOffset);
         output.writeLong(tail.getFlushedOffset()).writeLong(tail.getCommittedOffset());
-        segments.encodeSegments(output);
+        extents.encodeExtents(output);
         if (!integrity.isInitial()) {
             integrity.encodeIntegrity(output);
         }
@@ -255,8 +327,14 @@ public final class LogState {
         parts.history.moveTo(epochs, producers);
         // The table of a version 1 follower may be ahead of its log.
         producers.removeBatchesFrom(committedOffset);
-        segments.decodeSegments(partitionId, input);
-        parts.unflushedRuns.forEach(run -> appendBatches(run, nowMs));
+        extents.decodeExtents(partitionId, input, formatVersion);
+        for (ByteBuf run : parts.unflushedRuns) {
+            if (run.isReadable(RecordBatches.HEADER_SIZE)) {
+                restoreSkip(RecordBatches.getBaseOffset(run, run.readerIndex()));
+            }
+            appendBatches(run, nowMs);
+        }
+        restoreSkip(committedOffset);
         receivedHistory = parts.receivedHistory;
         if (input.isReadable()) {
             restoreIntegrity(input, formatVersion);
@@ -270,6 +348,14 @@ public final class LogState {
                 committedOffset);
     }
 
+    /** The unflushed batches of an image are consecutive, except where the log has skipped offsets. */
+    private void restoreSkip(long offset) {
+        if (offset > tail.getEndOffset()) {
+            tail.skipTo(offset);
+        }
+    }
+
+    /** A placeholder of format version 1 becomes a lost range. */
     void appendBatches(ByteBuf batches, long nowMs) {
         while (batches.isReadable()) {
             int size = RecordBatches.getSize(batches, batches.readerIndex());
@@ -279,7 +365,11 @@ public final class LogState {
                 throw new MalformedDataException(
                         "Invalid batch of " + size + " bytes at offset " + tail.getEndOffset() + " of " + partitionId);
             }
-            appendBatch(batches, batches.readerIndex(), size, nowMs);
+            if (RecordBatches.isPlaceholder(batches, batches.readerIndex())) {
+                appendLostRange(LostRange.readPlaceholder(batches, batches.readerIndex()), nowMs);
+            } else {
+                appendBatch(batches, batches.readerIndex(), size, nowMs);
+            }
             batches.skipBytes(size);
         }
     }

@@ -33,6 +33,12 @@ final class OffsetRanges {
         return range != null && range.containsOffset(offset);
     }
 
+    /** Returns the end of the range that contains {@code offset}, or {@code offset} if there is none. */
+    long findEndOfRange(long offset) {
+        OffsetRange range = findRange(offset);
+        return range != null && range.containsOffset(offset) ? range.endOffset() : offset;
+    }
+
     /** Returns the end of the last range that ends at or below {@code offset}, or 0. */
     long findLastEnd(long offset) {
         return Objects.requireNonNullElse(rangesByEndOffset.floorKey(offset), 0L);

@@ -2,26 +2,24 @@ package io.runflat.storage.log;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
-import io.runflat.common.PartitionId;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.io.DirectoryStatus;
+import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.IndexEntry;
 import io.runflat.storage.segment.ReadResult;
-import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the segments and indexes of one shard in the background, and persists and publishes its logs' damage. A pass
+ * Verifies the segments and indexes of one shard in the background. A pass
  * visits each log once, the least recently scrubbed first, so a restart continues where the last process stopped. Owned by
- * the shard's event loop, except where noted.
+ * the shard's event loop.
  */
 final class Scrubber {
     /** The progress that a crash may lose. */
@@ -29,48 +27,29 @@ final class Scrubber {
 
     private static final int STEPS_PER_IO = 4;
 
-    private final ShardLogStore store;
+    private final ShardResources shard;
     private final Collection<WalBackedLog> logs;
     private final DirectoryStatus status;
     private final SequencedSet<WalBackedLog> remainingLogs = new LinkedHashSet<>();
     /** Logs that this pass resumed in the middle. It visits them again, since their start predates the restart. */
     private final Set<WalBackedLog> resumedLogs = new HashSet<>();
 
-    private final SequencedSet<WalBackedLog> changedLogs = new LinkedHashSet<>();
     private @Nullable LogScan scan;
     private boolean stepRunning;
     private boolean passRunning;
     private long nextPassMs = Long.MIN_VALUE;
     private long highestSequence;
     private long passCount;
-    private volatile List<PartitionId> damagedPartitions = List.of();
 
     /** {@code logs} is a live view. */
-    Scrubber(ShardLogStore store, Collection<WalBackedLog> logs) {
-        this.store = store;
+    Scrubber(ShardResources shard, Collection<WalBackedLog> logs) {
+        this.shard = shard;
         this.logs = logs;
-        this.status = store.services.context().status();
-    }
-
-    /** Thread-safe. */
-    List<PartitionId> getDamagedPartitions() {
-        return damagedPartitions;
+        this.status = shard.services.context().status();
     }
 
     long getPassCount() {
         return passCount;
-    }
-
-    void publishDamage() {
-        damagedPartitions = logs.stream()
-                .filter(log -> log.state.integrity.isDamaged())
-                .map(WalBackedLog::getPartitionId)
-                .toList();
-    }
-
-    /** The next tick persists and publishes the log's integrity. */
-    void recordChange(WalBackedLog log) {
-        changedLogs.add(log);
     }
 
     /** Damage is rarely confined to one range, so {@code log} is next, and a pass that is not running starts now. */
@@ -88,25 +67,16 @@ final class Scrubber {
     }
 
     void runTick() {
-        if (!passRunning && store.getTickTimeMs() >= nextPassMs) {
+        if (!passRunning && shard.getTickTimeMs() >= nextPassMs) {
             startPass();
         }
         startStep();
-        persistChanges();
-    }
-
-    void persistChanges() {
-        if (!changedLogs.isEmpty()) {
-            changedLogs.forEach(WalBackedLog::persistIntegrity);
-            changedLogs.clear();
-            publishDamage();
-        }
     }
 
     private void startPass() {
-        if (store.config.scrub().isEnabled()) {
+        if (shard.config.scrub().isEnabled()) {
             passRunning = true;
-            nextPassMs = store.getTickTimeMs() + store.config.scrub().intervalMs();
+            nextPassMs = shard.getTickTimeMs() + shard.config.scrub().intervalMs();
             logs.stream()
                     .sorted(Comparator.comparingLong(log -> log.state.integrity.scrubSequence))
                     .forEach(log -> {
@@ -138,70 +108,73 @@ final class Scrubber {
         private final WalBackedLog log;
         private final LogIntegrity integrity;
         private final long endOffset;
-        private long persistedMs = store.getTickTimeMs();
-        private @Nullable Segment currentSegment;
+        private long persistedMs = shard.getTickTimeMs();
+        private @Nullable Extent currentExtent;
         private @Nullable IndexEntry cursor;
         private boolean rebuildsIndex;
 
         LogScan(WalBackedLog log) {
             this.log = log;
             this.integrity = log.state.integrity;
-            this.endOffset = log.state.tail.getFlushedOffset();
+            this.endOffset = log.state.extents.findLastEnd(Long.MAX_VALUE);
         }
 
         void startStep() {
             long offset = Math.max(integrity.scrubOffset, log.state.getFirstBatchOffset());
-            Segment segment = offset < endOffset && !log.isClosed() ? log.state.segments.findSegment(offset) : null;
-            if (segment == null) {
+            Extent extent = log.core.isClosed() ? null : log.state.extents.findNextHeldExtent(offset);
+            if (extent == null || Math.max(offset, extent.startOffset()) >= endOffset) {
                 finishScan();
                 return;
             }
-            if (currentSegment == null || currentSegment.id() != segment.id()) {
+            if (currentExtent == null
+                    || currentExtent.segment().id() != extent.segment().id()
+                    || currentExtent.startOffset() != extent.startOffset()) {
                 cursor = null;
                 rebuildsIndex = false;
             }
-            currentSegment = segment;
+            currentExtent = extent;
             stepRunning = true;
-            int stepBytes = store.config.segments().ioBytes() / STEPS_PER_IO;
-            SegmentQuery.Verify query = new SegmentQuery.Verify(offset, cursor, segment.endOffset(), stepBytes);
-            log.damage.verifySegment(segment, query, rebuildsIndex, result -> completeStep(segment, result));
+            int stepBytes = shard.config.segments().ioBytes() / STEPS_PER_IO;
+            SegmentQuery.Verify query = new SegmentQuery.Verify(
+                    Math.max(offset, extent.startOffset()), cursor, extent.endOffset(), stepBytes);
+            log.damage.verifyExtent(extent, query, rebuildsIndex, result -> completeStep(extent, result));
         }
 
-        private void completeStep(Segment segment, ReadResult result) {
+        private void completeStep(Extent extent, ReadResult result) {
             int readBytes = 0;
             if (result instanceof ReadResult.Verified verified) {
                 readBytes = verified.readBytes();
-                advanceCursor(segment, verified);
+                advanceCursor(extent, verified);
             }
             // The minimum keeps small segments from turning the configured byte rate into a high operation rate.
-            long delayNanos = store.services
+            long delayNanos = shard.services
                     .scrubRate()
                     .consumeTokens(
-                            Math.max(readBytes, store.config.segments().ioBytes() / 8),
-                            store.loop.getClock().getMonotonicNanos());
-            store.services
+                            Math.max(readBytes, shard.config.segments().ioBytes() / 8),
+                            shard.loop.getClock().getMonotonicNanos());
+            shard.services
                     .context()
                     .budget()
                     .requestOperation(
                             WorkClass.SCRUB,
                             readBytes,
-                            () -> store.loop.scheduleNanos(delayNanos, () -> {
+                            () -> shard.loop.scheduleNanos(delayNanos, () -> {
                                 stepRunning = false;
                                 Scrubber.this.startStep();
                             }));
         }
 
-        private void advanceCursor(Segment segment, ReadResult.Verified verified) {
+        private void advanceCursor(Extent extent, ReadResult.Verified verified) {
             if (verified.hasMissingSlots() && !rebuildsIndex) {
                 rebuildsIndex = true;
-                cursor = IndexEntry.createFirstEntry(segment);
+                cursor = extent.firstEntry();
                 return;
             }
             cursor = verified.end();
-            integrity.scrubOffset = Math.max(integrity.scrubOffset, cursor.offset());
-            if (store.getTickTimeMs() - persistedMs >= PROGRESS_INTERVAL_MS) {
-                persistedMs = store.getTickTimeMs();
-                recordChange(log);
+            integrity.scrubOffset = Math.max(integrity.scrubOffset, Math.min(cursor.offset(), extent.endOffset()));
+            if (shard.getTickTimeMs() - persistedMs >= PROGRESS_INTERVAL_MS) {
+                persistedMs = shard.getTickTimeMs();
+                log.core.recordIntegrityChange();
             }
         }
 
@@ -214,7 +187,7 @@ final class Scrubber {
             if (integrity.scrubOffset > 0) {
                 integrity.scrubOffset = 0;
                 integrity.scrubSequence = ++highestSequence;
-                recordChange(log);
+                log.core.recordIntegrityChange();
             }
         }
     }

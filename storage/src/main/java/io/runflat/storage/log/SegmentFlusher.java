@@ -11,10 +11,9 @@ import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.BatchLocation;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Decides when a shard's committed data moves to segments: once a log has a large run, when memory is short, for a
@@ -25,32 +24,19 @@ final class SegmentFlusher {
     private static final int MAX_RUNNING_FLUSHES = 32;
 
     private static final int MAX_RUNNING_FULL_RUNS = 4;
-    private static final long NOT_WAITING = Long.MIN_VALUE;
 
-    /** The flusher's state for one log, which has at most one flush queued or running. */
-    static final class FlushProgress {
-        private boolean requested;
-        private boolean running;
-        private long waitingSinceMs = NOT_WAITING;
-        private @Nullable Runnable onFlushed;
-
-        boolean isRunning() {
-            return running;
-        }
-    }
-
-    private final ShardLogStore store;
+    private final ShardResources shard;
     private final StorageConfig config;
-    private final Queue<WalBackedLog> queuedLogs = new ArrayDeque<>();
+    private final Queue<JournaledLog> queuedLogs = new ArrayDeque<>();
     private int runningCount;
     private long runningBytes;
 
-    SegmentFlusher(ShardLogStore store, StorageConfig config) {
-        this.store = store;
+    SegmentFlusher(ShardResources shard, StorageConfig config) {
+        this.shard = shard;
         this.config = config;
     }
 
-    void flushIfRunIsComplete(WalBackedLog log) {
+    void flushIfRunIsComplete(JournaledLog log) {
         long runBytes =
                 Math.min(config.segments().flushRunBytes(), log.getConfig().segmentBytes());
         if (log.state.tail.getFlushableBytes() >= runBytes) {
@@ -59,25 +45,24 @@ final class SegmentFlusher {
     }
 
     /** Runs {@code onFlushed} after a flush that took all of the log's committed data. */
-    void flushCompletely(WalBackedLog log, Runnable onFlushed) {
+    void flushCompletely(JournaledLog log, Runnable onFlushed) {
         log.flushProgress.onFlushed = onFlushed;
         requestFlush(log);
     }
 
     /** Flushes the logs with at least the mean backlog, which frees the most memory per write. */
-    void relieveMemory(Collection<WalBackedLog> logs) {
-        MemoryBudget budget = store.memory.getBudget();
-        long flushableBytes = store.memory.getFlushableBytes();
+    void relieveMemory(Stream<JournaledLog> logs) {
+        MemoryBudget budget = shard.memory.getBudget();
+        long flushableBytes = shard.memory.getFlushableBytes();
         boolean exceedsTarget = flushableBytes > config.memory().getFlushTargetBytes() / budget.getShardCount()
                 || budget.getPinnedBytes() > config.memory().getPinnedLimitBytes() / 3;
         if (!exceedsTarget || flushableBytes == 0 || !queuedLogs.isEmpty()) {
             return;
         }
         CodeProbes.recordHit("storage.flush_for_memory");
-        List<WalBackedLog> candidates = logs.stream()
-                .filter(log -> log.state.tail.getFlushableBytes() > 0)
-                .toList();
-        for (WalBackedLog log : candidates) {
+        List<JournaledLog> candidates =
+                logs.filter(log -> log.state.tail.getFlushableBytes() > 0).toList();
+        for (JournaledLog log : candidates) {
             if (log.state.tail.getFlushableBytes() >= flushableBytes / candidates.size()) {
                 requestFlush(log);
             }
@@ -85,11 +70,11 @@ final class SegmentFlusher {
     }
 
     /** Retention sees only segments, so data is flushed well before it expires, however small it is. */
-    void flushIfOld(WalBackedLog log, long nowMs) {
+    void flushIfOld(JournaledLog log, long nowMs) {
         if (log.state.tail.getFlushableBytes() == 0) {
             return;
         }
-        if (log.flushProgress.waitingSinceMs == NOT_WAITING) {
+        if (log.flushProgress.waitingSinceMs == FlushProgress.NOT_WAITING) {
             log.flushProgress.waitingSinceMs = nowMs;
         }
         LogConfig logConfig = log.getConfig();
@@ -102,7 +87,7 @@ final class SegmentFlusher {
         }
     }
 
-    private void requestFlush(WalBackedLog log) {
+    private void requestFlush(JournaledLog log) {
         if (!log.flushProgress.requested) {
             log.flushProgress.requested = true;
             queuedLogs.add(log);
@@ -113,7 +98,7 @@ final class SegmentFlusher {
     private void startQueuedFlushes() {
         long maxBytes = (long) MAX_RUNNING_FULL_RUNS * config.segments().flushRunBytes();
         while (runningCount < MAX_RUNNING_FLUSHES && runningBytes < maxBytes && !queuedLogs.isEmpty()) {
-            WalBackedLog log = queuedLogs.remove();
+            JournaledLog log = queuedLogs.remove();
             if (log.isClosed() || log.state.tail.getFlushableBytes() == 0) {
                 log.flushProgress.requested = false;
                 reportFlushed(log);
@@ -123,59 +108,63 @@ final class SegmentFlusher {
         }
     }
 
-    private void startFlush(WalBackedLog log) {
+    private void startFlush(JournaledLog log) {
         LogTail tail = log.state.tail;
-        List<BatchLocation> locations = log.listUnflushedLocations();
+        List<BatchLocation> locations = log.journal.listUnflushedLocations();
         Segment target = chooseSegment(log, locations);
         long maxBytes =
                 Math.min(2L * config.segments().flushRunBytes(), log.getConfig().segmentBytes() - target.batchBytes());
         long limitOffset = tail.getCommittedOffset();
-        if (!locations.isEmpty() && log.getDurableOffset() > tail.getFlushedOffset()) {
+        if (!locations.isEmpty() && log.journal.getDurableOffset() > tail.getFlushedOffset()) {
             // Other replicas may have committed a large batch before it has a location here.
-            limitOffset = Math.min(limitOffset, log.getDurableOffset());
+            limitOffset = Math.min(limitOffset, log.journal.getDurableOffset());
         }
-        List<BatchRun> runs = tail.pinUnflushedRuns(limitOffset, maxBytes);
+        List<BatchRun> runs =
+                tail.pinUnflushedRuns(Math.min(limitOffset, tail.findContiguousEnd(tail.getFlushedOffset())), maxBytes);
         boolean takesAll = runs.getLast().endOffset() == limitOffset;
-        int generation = log.getGeneration();
+        int generation = log.state.getGeneration();
         long sizeBytes = runs.stream().mapToLong(BatchRun::length).sum();
         runningCount++;
         runningBytes += sizeBytes;
-        log.flushProgress.running = true;
-        log.flushProgress.waitingSinceMs = NOT_WAITING;
-        store.services.context().background().submitPacedTask(() -> {
-            Segment written = store.services.segmentWriter().appendRuns(target, runs, locations);
-            store.loop.execute(() -> {
-                store.memory.unpinRuns(runs);
+        log.state.extents.startFlush(target);
+        log.flushProgress.waitingSinceMs = FlushProgress.NOT_WAITING;
+        shard.services.context().background().submitPacedTask(() -> {
+            Segment written = shard.services.segmentWriter().appendRuns(target, runs, locations);
+            shard.loop.execute(() -> {
+                shard.memory.unpinRuns(runs);
                 runningBytes -= sizeBytes;
-                completeFlush(log, generation, written, takesAll);
+                completeFlush(log, generation, target, written, takesAll);
             });
         });
     }
 
-    private Segment chooseSegment(WalBackedLog log, List<BatchLocation> locations) {
+    private Segment chooseSegment(JournaledLog log, List<BatchLocation> locations) {
         long offset = log.state.tail.getFlushedOffset();
         Chunk chunk = log.state.tail.findChunk(offset);
         int batchBytes = chunk == null ? 0 : RecordBatches.getSize(chunk.getBuffer(), chunk.findPosition(offset));
-        Segment segment = log.state.segments.findAppendableSegment(
-                log.getConfig(), batchBytes, store.loop.getClock().getWallClockMs());
+        Segment segment = log.state.extents.findAppendableSegment(offset);
         int newestFileIndex =
                 locations.stream().mapToInt(BatchLocation::getFileIndex).max().orElse(BatchLocation.NO_FILE);
-        return segment != null && segment.canReference(newestFileIndex, config.sharing())
+        return segment != null
+                        && batchBytes <= log.getConfig().segmentBytes() - segment.batchBytes()
+                        && Math.abs(shard.loop.getClock().getWallClockMs() - segment.createdMs())
+                                < log.getConfig().segmentMs()
+                        && segment.canReference(newestFileIndex, config.sharing())
                 ? segment
-                : store.services.segmentFiles().createSegment(log.getPartitionId(), offset);
+                : shard.services.segmentFiles().createSegment(log.state.partitionId, offset);
     }
 
-    private void completeFlush(WalBackedLog log, int generation, Segment written, boolean tookAll) {
+    private void completeFlush(JournaledLog log, int generation, Segment target, Segment written, boolean tookAll) {
         runningCount--;
-        log.flushProgress.running = false;
+
         log.flushProgress.requested = false;
-        if (generation == log.getGeneration()) {
-            log.state.completeFlush(written);
-            log.deleteSegmentsBelowStart();
-            store.memory.evictExcess();
+        if (generation == log.state.getGeneration() && !log.isClosed()) {
+            shard.deleteSegmentsWhenDurable(log.state.completeFlush(target, written));
+            shard.deleteSegmentsWhenDurable(log.state.removeSegmentsBelowStart());
+            shard.memory.evictExcess();
         } else {
             CodeProbes.recordHit("storage.flush_of_discarded_data");
-            store.deleteSegmentsWhenDurable(List.of(written));
+            shard.deleteSegmentsWhenDurable(List.of(written));
         }
         if (tookAll) {
             reportFlushed(log);
@@ -186,7 +175,7 @@ final class SegmentFlusher {
         startQueuedFlushes();
     }
 
-    private static void reportFlushed(WalBackedLog log) {
+    private static void reportFlushed(JournaledLog log) {
         Runnable onFlushed = log.flushProgress.onFlushed;
         log.flushProgress.onFlushed = null;
         if (onFlushed != null) {

@@ -3,7 +3,6 @@ package io.runflat.storage.log;
 import static io.runflat.common.Checks.checkState;
 
 import io.runflat.common.ClusterClock;
-import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -14,14 +13,11 @@ import io.runflat.storage.WorkClass;
 import io.runflat.storage.io.DelayProbe;
 import io.runflat.storage.io.DirectoryStatus;
 import io.runflat.storage.memory.ShardMemory;
-import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.WalSubmitter;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,27 +26,25 @@ import org.jspecify.annotations.Nullable;
 public final class ShardLogStore implements LogStore {
     private static final long RECENT_APPEND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    final DirectoryServices services;
-    final StorageConfig config;
-    final EventLoop loop;
-    final ShardMemory memory;
-    final WalSubmitter submitter;
-    final SegmentFlusher flusher;
-    final ColdCache coldCache;
-    final Scrubber scrubber;
+    private final DirectoryServices services;
+    private final StorageConfig config;
+    private final EventLoop loop;
+    private final ShardMemory memory;
+    private final WalSubmitter submitter;
+    private final SegmentFlusher flusher;
+    private final ColdCache coldCache;
+    private final Scrubber scrubber;
+    private final ShardResources shard;
+    private final DamagePublisher damagePublisher = new DamagePublisher();
 
     private final DirectoryStatus status;
     private final DelayProbe delayProbe;
     private final ProducerExpirer producerExpirer;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
 
-    /** Segments whose removal is not yet durable, in WAL order. */
-    private final Queue<List<Segment>> pendingDeletions = new ArrayDeque<>();
-
     /** Never has a quorum until {@link #setClusterClock} replaces it. */
     private volatile ClusterClock clusterClock;
 
-    private long tickTimeMs;
     private long lastRetentionMs;
 
     private volatile long backlogBytes;
@@ -62,22 +56,23 @@ public final class ShardLogStore implements LogStore {
         this.status = services.context().status();
         this.loop = loop;
         this.memory = memory;
-        this.submitter = new WalSubmitter(loop, services.walWriter());
-        this.flusher = new SegmentFlusher(this, config);
+        this.shard = new ShardResources(services, loop, memory);
+        this.submitter = shard.submitter;
+        this.flusher = new SegmentFlusher(shard, config);
         this.delayProbe =
                 new DelayProbe(services.context().budget(), loop, submitter::getStallNanos, this::hasWriteBacklog);
         this.coldCache = new ColdCache(
                 services,
                 loop,
                 config.memory().getColdCacheBytes() / memory.getBudget().getShardCount());
-        this.tickTimeMs = loop.getClock().getMonotonicMs();
-        this.lastRetentionMs = tickTimeMs;
+
+        this.lastRetentionMs = shard.getTickTimeMs();
         this.clusterClock = new ClusterClock(loop.getClock(), Integer.MAX_VALUE);
-        this.producerExpirer = new ProducerExpirer(config, services.producerCount(), tickTimeMs);
+        this.producerExpirer = new ProducerExpirer(config, services.producerCount(), shard.getTickTimeMs());
         this.backlogBytes = memory.getFlushableBytes();
-        this.scrubber = new Scrubber(this, logs.values());
-        recoveredLogs.forEach(state -> logs.put(state.partitionId, new WalBackedLog(this, state)));
-        scrubber.publishDamage();
+        this.scrubber = new Scrubber(shard, logs.values());
+        damagePublisher.publishDamage(
+                recoveredLogs.stream().map(state -> addLog(state).core).toList());
     }
 
     @Override
@@ -93,16 +88,16 @@ public final class ShardLogStore implements LogStore {
     @Override
     public PartitionLog createLog(PartitionId partitionId) {
         checkState(!logs.containsKey(partitionId), "Log already exists", partitionId);
-        WalBackedLog log = new WalBackedLog(
-                this, new LogState(partitionId, services.highestLogId().incrementAndGet(), memory));
+        WalBackedLog log =
+                addLog(new LogState(partitionId, services.highestLogId().incrementAndGet(), memory));
         log.logCreation();
-        logs.put(partitionId, log);
+
         return log;
     }
 
     @Override
     public void deleteLog(PartitionLog log) {
-        if (log instanceof WalBackedLog owned && logs.remove(owned.getPartitionId(), owned) && !owned.isClosed()) {
+        if (log instanceof WalBackedLog owned && logs.remove(owned.getPartitionId(), owned) && !owned.core.isClosed()) {
             owned.deleteData();
         }
     }
@@ -152,7 +147,7 @@ public final class ShardLogStore implements LogStore {
 
     /** As of the last tick. Thread-safe. */
     public List<PartitionId> getDamagedPartitions() {
-        return scrubber.getDamagedPartitions();
+        return damagePublisher.getDamagedPartitions();
     }
 
     /** Thread-safe. */
@@ -179,7 +174,7 @@ public final class ShardLogStore implements LogStore {
     public CompletableFuture<Void> syncWal() {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         loop.execute(() -> {
-            scrubber.persistChanges();
+            damagePublisher.persistChanges();
             submitter.submitBarrier(() -> durable.complete(null));
         });
         return durable;
@@ -187,7 +182,7 @@ public final class ShardLogStore implements LogStore {
 
     /** Thread-safe. */
     public void collectImages(ImageCollector.ImageSink sink) {
-        loop.execute(() -> new ImageCollector(this, sink).collectImages(logs.values()));
+        loop.execute(() -> new ImageCollector(shard, flusher, sink).collectImages(logs.values()));
     }
 
     /** Frees all memory. Requires that no I/O thread uses it. Thread-safe. */
@@ -201,17 +196,11 @@ public final class ShardLogStore implements LogStore {
         return closed;
     }
 
-    /** The monotonic time of the last tick, which saves a clock call per batch. */
-    long getTickTimeMs() {
-        return tickTimeMs;
-    }
-
-    /** Deletes the files once the entry that removed them from their log is durable, since recovery expects them. */
-    void deleteSegmentsWhenDurable(List<Segment> segments) {
-        if (!segments.isEmpty()) {
-            pendingDeletions.add(segments);
-            submitter.submitBarrier(() -> services.segmentFiles().deleteSegments(pendingDeletions.remove()));
-        }
+    private WalBackedLog addLog(LogState state) {
+        JournaledLog core = new JournaledLog(shard, state, damagePublisher::recordChange);
+        WalBackedLog log = new WalBackedLog(core, flusher, coldCache, scrubber::expediteLog);
+        logs.put(state.partitionId, log);
+        return log;
     }
 
     private boolean hasWriteBacklog() {
@@ -232,35 +221,33 @@ public final class ShardLogStore implements LogStore {
             return;
         }
         loop.scheduleMs(config.timing().tickMs(), this::runTick);
-        tickTimeMs = loop.getClock().getMonotonicMs();
+        shard.updateTickTime();
         walBacklogBytes = submitter.getUnsyncedBytes();
         backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
         memory.evictExcess();
-        coldCache.expireWindows(tickTimeMs);
+        coldCache.expireWindows(shard.getTickTimeMs());
         delayProbe.setAppending(submitter.hasSubmittedWithin(RECENT_APPEND_NANOS));
-        flusher.relieveMemory(logs.values());
+        flusher.relieveMemory(logs.values().stream().map(log -> log.core));
         scrubber.runTick();
-        if (tickTimeMs - lastRetentionMs >= config.timing().retentionCheckMs()) {
-            lastRetentionMs = tickTimeMs;
+        damagePublisher.persistChanges();
+        if (shard.getTickTimeMs() - lastRetentionMs >= config.timing().retentionCheckMs()) {
+            lastRetentionMs = shard.getTickTimeMs();
             applyRetention();
             producerExpirer.publishCount(logs.values());
         }
-        producerExpirer.expireIfDue(logs.values(), tickTimeMs);
+        producerExpirer.expireIfDue(logs.values(), shard.getTickTimeMs());
     }
 
     private void applyRetention() {
         RetentionTimes times = new RetentionTimes(clusterClock);
         for (WalBackedLog log : logs.values()) {
-            log.applyRetention(times);
-            flusher.flushIfOld(log, tickTimeMs);
+            log.retention.applyRetention(times);
+            flusher.flushIfOld(log.core, shard.getTickTimeMs());
         }
         long walStallMs = TimeUnit.NANOSECONDS.toMillis(
                 submitter.getStallNanos(loop.getClock().getMonotonicNanos()));
-        if (status.isFull() && walStallMs >= config.timing().stallTimeoutMs() && !pendingDeletions.isEmpty()) {
-            // The WAL waits for a checkpoint, which waits for space. A crash now leaves these segments missing,
-            // but they hold only data that is then deleted again.
-            CodeProbes.recordHit("storage.deletion_before_durable");
-            pendingDeletions.forEach(services.segmentFiles()::deleteSegments);
+        if (status.isFull() && walStallMs >= config.timing().stallTimeoutMs()) {
+            shard.deleteSegmentsBeforeDurable();
         }
     }
 

@@ -1,47 +1,59 @@
 package io.runflat.storage.log;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
+import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.ReadResult;
-import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentQuery;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One lookup by timestamp. Segments and chunks know their highest timestamp, so it normally reads one of them. Runs on the
- * shard's event loop.
+ * One lookup by timestamp. Extents and chunks know a bound for their timestamps, so it normally reads one of them. It fails
+ * if the answer could be in offsets that the log does not hold. Runs on the shard's event loop.
  */
 final class TimestampSearch {
-    private final WalBackedLog log;
+    private final JournaledLog log;
+    private final LogState state;
     private final LogTail tail;
     private final ColdLogReader coldReader;
     private final Consumer<BatchLookup> callback;
 
-    TimestampSearch(WalBackedLog log, ColdLogReader coldReader, Consumer<BatchLookup> callback) {
+    TimestampSearch(JournaledLog log, ColdLogReader coldReader, Consumer<BatchLookup> callback) {
         this.log = log;
-        this.tail = log.state.tail;
+        this.state = log.state;
+        this.tail = state.tail;
         this.coldReader = coldReader;
         this.callback = callback;
     }
 
     void findBatch(long timestampMs, long fromOffset) {
-        if (log.isClosed()) {
-            callback.accept(new BatchLookup.Failed());
-            return;
-        }
-        long offset = Math.max(fromOffset, log.getStartOffset());
-        for (Segment segment : log.state.getSegments()) {
-            boolean hasColdData =
-                    Math.max(offset, segment.baseOffset()) < Math.min(segment.endOffset(), tail.getFirstOffset());
-            if (hasColdData && segment.maxTimestampMs() >= timestampMs) {
-                searchSegment(segment, timestampMs, offset);
+        long offset = Math.max(fromOffset, state.getStartOffset());
+        while (offset < tail.getCommittedOffset() && !log.isClosed()) {
+            Chunk chunk = tail.findChunk(offset);
+            if (chunk != null) {
+                BatchLookup found = searchChunk(chunk, timestampMs, offset);
+                if (found != null) {
+                    callback.accept(found);
+                    return;
+                }
+                offset = chunk.getEndOffset();
+                continue;
+            }
+            Extent extent = state.extents.findExtent(offset);
+            if (extent == null || extent.segment().maxTimestampMs() >= timestampMs) {
+                searchExtent(extent, timestampMs, offset);
                 return;
             }
+            offset = extent.endOffset();
         }
-        callback.accept(searchTail(timestampMs, Math.max(offset, tail.getFirstOffset())));
+        callback.accept(log.isClosed() ? new BatchLookup.Failed() : new BatchLookup.NotFound());
     }
 
     void findBatchWithMaxTimestamp(long fromOffset) {
@@ -49,64 +61,82 @@ final class TimestampSearch {
             callback.accept(new BatchLookup.Failed());
             return;
         }
-        long startOffset = Math.max(fromOffset, log.getStartOffset());
+        long startOffset = Math.max(fromOffset, state.getStartOffset());
         long maxTimestampMs = findUnflushedMaxTimestamp(Math.max(startOffset, tail.getFlushedOffset()));
-        for (Segment segment : log.state.getSegments()) {
-            if (segment.baseOffset() >= startOffset) {
-                maxTimestampMs = Math.max(maxTimestampMs, segment.maxTimestampMs());
+        Queue<Extent> partialExtents = new ArrayDeque<>();
+        for (Extent extent : state.extents.listExtents(startOffset, Long.MAX_VALUE)) {
+            if (!extent.isHeld() || (extent.coversSegment() && extent.startOffset() >= startOffset)) {
+                maxTimestampMs = Math.max(maxTimestampMs, extent.segment().maxTimestampMs());
+            } else {
+                partialExtents.add(extent);
             }
         }
-        long knownMaxMs = maxTimestampMs;
-        Segment first = log.state.segments.findSegment(startOffset);
-        if (first == null || first.maxTimestampMs() <= knownMaxMs) {
+        scanPartialExtents(partialExtents, maxTimestampMs, startOffset);
+    }
+
+    /** The maximum of such an extent's segment may belong to a batch that is deleted or replaced. */
+    private void scanPartialExtents(Queue<Extent> extents, long knownMaxMs, long startOffset) {
+        extents.removeIf(extent -> extent.segment().maxTimestampMs() <= knownMaxMs);
+        Extent extent = extents.poll();
+        if (extent == null) {
             findBatch(knownMaxMs, startOffset);
             return;
         }
-        // The first segment's maximum may belong to a batch below the start offset.
-        coldReader.submitQuery(first, () -> new SegmentQuery.FindMaxTimestamp(startOffset), result -> {
+        long fromOffset = Math.max(startOffset, extent.startOffset());
+        coldReader.submitQuery(extent, () -> new SegmentQuery.FindMaxTimestamp(fromOffset), result -> {
             if (result instanceof ReadResult.MaxTimestamp(long timestampMs)) {
-                findBatch(Math.max(knownMaxMs, timestampMs), startOffset);
+                scanPartialExtents(extents, Math.max(knownMaxMs, timestampMs), startOffset);
             } else {
-                callback.accept(new BatchLookup.Failed());
+                retryIfRemoved(extent, () -> findBatchWithMaxTimestamp(startOffset));
             }
         });
     }
 
-    private void searchSegment(Segment segment, long timestampMs, long fromOffset) {
-        coldReader.submitQuery(segment, () -> new SegmentQuery.FindTimestamp(timestampMs, fromOffset), result -> {
-            if (log.getStartOffset() > fromOffset) {
+    private void searchExtent(@Nullable Extent extent, long timestampMs, long fromOffset) {
+        if (extent == null || !extent.isHeld()) {
+            callback.accept(new BatchLookup.Failed());
+            return;
+        }
+        coldReader.submitQuery(extent, () -> new SegmentQuery.FindTimestamp(timestampMs, fromOffset), result -> {
+            if (state.getStartOffset() > fromOffset) {
                 findBatch(timestampMs, fromOffset);
             } else if (result instanceof ReadResult.FoundBatch(byte[] batch)) {
                 callback.accept(new BatchLookup.Found(batch));
             } else if (result instanceof ReadResult.NoMatch) {
-                findBatch(timestampMs, segment.endOffset());
+                findBatch(timestampMs, extent.endOffset());
             } else {
-                callback.accept(new BatchLookup.Failed());
+                retryIfRemoved(extent, () -> findBatch(timestampMs, fromOffset));
             }
         });
     }
 
-    private BatchLookup searchTail(long timestampMs, long fromOffset) {
-        long committedOffset = tail.getCommittedOffset();
-        for (Chunk chunk = tail.findChunk(fromOffset); chunk != null; chunk = tail.findChunk(chunk.getEndOffset())) {
-            int end = chunk.getMaxTimestampMs() < timestampMs ? 0 : chunk.findPosition(committedOffset);
-            for (int position = chunk.findPosition(fromOffset); position < end; ) {
-                int size = RecordBatches.getSize(chunk.getBuffer(), position);
-                if (RecordBatches.getMaxTimestamp(chunk.getBuffer(), position) >= timestampMs) {
-                    // A placeholder may stand for the record that the caller needs.
-                    return RecordBatches.isPlaceholder(chunk.getBuffer(), position)
-                            ? new BatchLookup.Failed()
-                            : new BatchLookup.Found(ByteBufUtil.getBytes(chunk.getBuffer(), position, size));
-                }
-                position += size;
-            }
+    private void retryIfRemoved(Extent extent, Runnable retry) {
+        if (log.containsExtent(extent)) {
+            callback.accept(new BatchLookup.Failed());
+        } else {
+            retry.run();
         }
-        return new BatchLookup.NotFound();
+    }
+
+    private @Nullable BatchLookup searchChunk(Chunk chunk, long timestampMs, long fromOffset) {
+        ByteBuf buffer = chunk.getBuffer();
+        int end = chunk.getMaxTimestampMs() < timestampMs ? 0 : chunk.findPosition(tail.getCommittedOffset());
+        for (int position = chunk.findPosition(fromOffset); position < end; ) {
+            int size = RecordBatches.getSize(buffer, position);
+            if (RecordBatches.getMaxTimestamp(buffer, position) >= timestampMs
+                    && !RecordBatches.isGap(buffer, position)) {
+                return new BatchLookup.Found(ByteBufUtil.getBytes(buffer, position, size));
+            }
+            position += size;
+        }
+        return null;
     }
 
     private long findUnflushedMaxTimestamp(long fromOffset) {
         long maxTimestampMs = Long.MIN_VALUE;
-        for (Chunk chunk = tail.findChunk(fromOffset); chunk != null; chunk = tail.findChunk(chunk.getEndOffset())) {
+        for (Chunk chunk = tail.findChunk(tail.findNextOffset(fromOffset));
+                chunk != null;
+                chunk = tail.findChunk(tail.findNextOffset(chunk.getEndOffset()))) {
             int end = chunk.findPosition(tail.getCommittedOffset());
             for (int position = chunk.findPosition(fromOffset); position < end; ) {
                 maxTimestampMs = Math.max(maxTimestampMs, RecordBatches.getMaxTimestamp(chunk.getBuffer(), position));

@@ -5,7 +5,7 @@ import static io.runflat.common.Checks.checkState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.BatchSink;
-import io.runflat.common.ClusterClock;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -13,7 +13,9 @@ import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.LogDamage;
+import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
@@ -22,7 +24,6 @@ import io.runflat.storage.history.HistoryBuilder;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.TailChunk;
 import io.runflat.storage.segment.Segment;
-import io.runflat.storage.wal.BatchLocation;
 import io.runflat.storage.wal.EntryHeader;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,37 +31,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies each operation to the log's state and submits it to the WAL. Once closed, it ignores mutations. */
 final class WalBackedLog implements PartitionLog {
-    static final LogConfig DEFAULT_CONFIG =
-            new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 1L << 30, Long.MAX_VALUE);
 
+    final JournaledLog core;
+    final LogRetention retention;
     final LogState state;
     final DamageTracker damage;
-    final SegmentFlusher.FlushProgress flushProgress = new SegmentFlusher.FlushProgress();
-    private final ShardLogStore store;
+
+    private final ShardResources shard;
+    private final SegmentFlusher flusher;
+    private final RangeTracker ranges;
     private final LogJournal journal;
     private final ColdLogReader coldReader;
-    private @Nullable Listener listener;
-    private LogConfig config = DEFAULT_CONFIG;
-    private boolean closed;
 
     /** The snapshot whose pieces are all in the state and in the WAL. */
     private @Nullable LogSnapshot receivedSnapshot;
 
-    /** Changes when all data is discarded, which voids the I/O in flight. */
-    private int generation;
-
-    /** The committed offset at the last retention check. Everything below it was committed by {@link #lastCommitTimeMs}. */
-    private long stampedOffset = -1;
-
-    private long lastCommitTimeMs = ClusterClock.UNKNOWN_TIME_MS;
-
-    WalBackedLog(ShardLogStore store, LogState state) {
-        this.store = store;
-        this.state = state;
-        this.journal =
-                new LogJournal(state, store.submitter, store.memory, () -> notifyListener(Listener::onDurableAdvanced));
-        this.damage = new DamageTracker(this, store);
-        this.coldReader = new ColdLogReader(this, store.coldCache);
+    WalBackedLog(
+            JournaledLog core, SegmentFlusher flusher, ColdCache coldCache, Consumer<WalBackedLog> onFirstCorruption) {
+        this.core = core;
+        this.shard = core.shard;
+        this.state = core.state;
+        this.journal = core.journal;
+        this.flusher = flusher;
+        this.damage = new DamageTracker(core, () -> onFirstCorruption.accept(this));
+        this.coldReader = new ColdLogReader(core, damage, coldCache);
+        this.ranges = new RangeTracker(core, damage, coldReader);
+        this.retention = new LogRetention(core);
     }
 
     @Override
@@ -70,12 +66,12 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void setListener(Listener newListener) {
-        listener = newListener;
+        core.setListener(newListener);
     }
 
     @Override
     public void setConfig(LogConfig newConfig) {
-        config = newConfig;
+        core.setConfig(newConfig);
     }
 
     @Override
@@ -127,12 +123,12 @@ final class WalBackedLog implements PartitionLog {
     public boolean exceedsUncommittedLimit(int sizeBytes) {
         long uncommittedBytes = state.tail.getUncommittedBytes();
         return uncommittedBytes > 0
-                && uncommittedBytes + sizeBytes > store.config.memory().getUncommittedLimitBytesPerLog();
+                && uncommittedBytes + sizeBytes > shard.config.memory().getUncommittedLimitBytesPerLog();
     }
 
     @Override
     public void appendMarker(int epoch) {
-        if (!closed) {
+        if (!core.isClosed()) {
             state.appendMarker(epoch);
             journal.logMutation(EntryHeader.Type.MARKER, Unpooled.copyInt(epoch));
         }
@@ -142,14 +138,15 @@ final class WalBackedLog implements PartitionLog {
     public void appendBatch(ByteBuf source, int index, int length) {
         int epoch = RecordBatches.getLeaderEpoch(source, index);
         checkState(epoch == getEndEpoch(), "Batch epoch is not the end epoch", epoch, getEndEpoch());
-        if (closed) {
+        if (core.isClosed()) {
             return;
         }
         if (RecordBatches.isPlaceholder(source, index)) {
-            store.scrubber.recordChange(this);
+            appendLostRange(LostRange.readPlaceholder(source, index));
+            return;
         }
-        TailChunk chunk = state.appendBatch(source, index, length, store.getTickTimeMs());
-        if (length < store.config.sharing().minBatchBytes()) {
+        TailChunk chunk = state.appendBatch(source, index, length, shard.getTickTimeMs());
+        if (length < shard.config.sharing().minBatchBytes()) {
             journal.logBatch(chunk, length);
         } else {
             journal.logLargeBatch(chunk, length, RecordBatches.getBaseOffset(source, index));
@@ -158,8 +155,8 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void truncateTo(LogPosition position) {
-        if (!closed && !position.equals(getEndPosition())) {
-            recordRemovalOfDamage();
+        if (!core.isClosed() && !position.equals(getEndPosition())) {
+            core.recordRemovalOfDamage();
             state.truncateTo(position);
             journal.limitDurablePosition(position);
             journal.logMutation(EntryHeader.Type.TRUNCATE, LogState.encodePosition(position));
@@ -168,35 +165,35 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void advanceCommittedOffset(long offset) {
-        if (!closed) {
+        if (!core.isClosed()) {
             state.advanceCommittedOffset(offset);
-            store.flusher.flushIfRunIsComplete(this);
+            flusher.flushIfRunIsComplete(core);
         }
     }
 
     @Override
     public void advanceStartOffset(long offset, Runnable onDurable) {
-        raiseStartOffset(offset);
-        store.submitter.submitBarrier(onDurable);
+        core.raiseStartOffset(offset);
+        shard.submitter.submitBarrier(onDurable);
     }
 
     @Override
     public LogSnapshot createSnapshot() {
-        return state.createSnapshot(state.getFirstBatchOffset(), store.getTickTimeMs());
+        return state.createSnapshot(state.getFirstBatchOffset(), shard.getTickTimeMs());
     }
 
     @Override
     public LogSnapshot createCommittedSnapshot() {
-        return state.createSnapshot(getCommittedOffset(), store.getTickTimeMs());
+        return state.createSnapshot(getCommittedOffset(), shard.getTickTimeMs());
     }
 
     @Override
     public @Nullable LogSnapshot receiveSnapshotPiece(SnapshotPiece piece) {
         receivedSnapshot = null;
-        if (closed) {
+        if (core.isClosed()) {
             return null;
         }
-        long nowMs = store.getTickTimeMs();
+        long nowMs = shard.getTickTimeMs();
         HistoryBuilder history = state.addSnapshotPiece(
                 piece.isFirst(), Unpooled.wrappedBuffer(piece.history()), piece.formatVersion(), nowMs);
         journal.logMutation(
@@ -211,21 +208,44 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void resetTo(LogSnapshot snapshot) {
-        if (closed) {
+        if (core.isClosed()) {
             return;
         }
         receiveSnapshot(snapshot);
-        recordRemovalOfDamage();
+        core.recordRemovalOfDamage();
         List<Segment> removed = state.resetTo(snapshot.start());
-        startNextGeneration();
+        coldReader.removeWindows(0, Long.MAX_VALUE);
         journal.limitDurablePosition(LogPosition.EMPTY);
         journal.logMutation(EntryHeader.Type.RESET, LogState.encodePosition(snapshot.start()));
-        store.deleteSegmentsWhenDurable(removed);
+        shard.deleteSegmentsWhenDurable(removed);
+    }
+
+    @Override
+    public void skipTo(LogSnapshot snapshot, long absentBytes) {
+        if (core.isClosed()) {
+            return;
+        }
+        receiveSnapshot(snapshot);
+        core.recordRemovalOfDamage();
+        List<Segment> removed = state.skipTo(snapshot.start(), absentBytes);
+        CodeProbes.recordHit("storage.skip");
+        journal.logMutation(
+                EntryHeader.Type.SKIP, LogState.encodePosition(snapshot.start()).writeLong(absentBytes));
+        shard.deleteSegmentsWhenDurable(removed);
+    }
+
+    @Override
+    public void appendLostRange(LostRange lost) {
+        if (!core.isClosed()) {
+            state.appendLostRange(lost, shard.getTickTimeMs());
+            journal.logMutation(EntryHeader.Type.LOST_RANGE, lost.writeTo(Unpooled.buffer()));
+            core.recordIntegrityChange();
+        }
     }
 
     @Override
     public ReadStatus read(long offset, long endOffset, int maxBytes, boolean allowOversizedBatch, BatchSink sink) {
-        if (closed || offset < state.getFirstBatchOffset()) {
+        if (core.isClosed() || offset < state.getFirstBatchOffset()) {
             return ReadStatus.FAILED;
         }
         checkState(endOffset <= getEndOffset(), "Read beyond the end offset", endOffset, getEndOffset());
@@ -238,14 +258,22 @@ final class WalBackedLog implements PartitionLog {
                 return readBytes > 0 ? ReadStatus.OK : coldReader.startRead(nextOffset);
             }
             int start = chunk.findPosition(nextOffset);
+            if (RecordBatches.isGap(chunk.getBuffer(), start)) {
+                if (RecordBatches.HEADER_SIZE > maxBytes - readBytes && !(allowOversizedBatch && readBytes == 0)) {
+                    break;
+                }
+                // The reader's offsets may be batch boundaries only on a replica that has compacted less.
+                ByteBuf gap = RecordBatches.clipGap(chunk.getBuffer(), start, nextOffset, endOffset);
+                nextOffset = RecordBatches.getEndOffset(gap, 0);
+                sink.acceptBatches(gap, 0, RecordBatches.HEADER_SIZE, nextOffset);
+                readBytes += RecordBatches.HEADER_SIZE;
+                continue;
+            }
             int end = chunk.findRunEnd(start, endOffset, maxBytes - readBytes, allowOversizedBatch && readBytes == 0);
             if (end == start) {
                 break;
             }
-            end = tailChunk == null ? end : damage.findPlaceholder(chunk, start, end);
-            if (end == start) {
-                return readBytes > 0 ? ReadStatus.OK : ReadStatus.LOST;
-            }
+
             nextOffset = chunk.getOffsetAt(end);
             sink.acceptBatches(chunk.getBuffer(), start, end - start, nextOffset);
             readBytes += end - start;
@@ -261,12 +289,12 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void findBatchByTimestamp(long timestampMs, long fromOffset, Consumer<BatchLookup> callback) {
-        store.loop.execute(() -> new TimestampSearch(this, coldReader, callback).findBatch(timestampMs, fromOffset));
+        shard.loop.execute(() -> new TimestampSearch(core, coldReader, callback).findBatch(timestampMs, fromOffset));
     }
 
     @Override
     public void findBatchWithMaxTimestamp(long fromOffset, Consumer<BatchLookup> callback) {
-        store.loop.execute(() -> new TimestampSearch(this, coldReader, callback).findBatchWithMaxTimestamp(fromOffset));
+        shard.loop.execute(() -> new TimestampSearch(core, coldReader, callback).findBatchWithMaxTimestamp(fromOffset));
     }
 
     @Override
@@ -274,35 +302,9 @@ final class WalBackedLog implements PartitionLog {
         return damage;
     }
 
-    /** Does nothing unless {@code boundary}, a batch boundary, is between the first batch and the start offset. */
-    void raiseFirstBatchOffset(long boundary) {
-        if (boundary > state.getFirstBatchOffset() && boundary <= getStartOffset()) {
-            changeStart(getStartOffset(), boundary);
-        }
-    }
-
-    void persistIntegrity() {
-        if (!closed) {
-            journal.logMutation(EntryHeader.Type.INTEGRITY, state.integrity.encodeIntegrity(Unpooled.buffer()));
-        }
-    }
-
-    LogConfig getConfig() {
-        return config;
-    }
-
-    int getGeneration() {
-        return generation;
-    }
-
-    boolean isClosed() {
-        return closed;
-    }
-
-    void notifyListener(Consumer<Listener> notification) {
-        if (listener != null && !closed) {
-            notification.accept(listener);
-        }
+    @Override
+    public LogRanges getRanges() {
+        return ranges;
     }
 
     void logCreation() {
@@ -310,52 +312,20 @@ final class WalBackedLog implements PartitionLog {
     }
 
     void deleteData() {
-        recordRemovalOfDamage();
+        core.recordRemovalOfDamage();
         journal.logMutation(EntryHeader.Type.DELETE, Unpooled.EMPTY_BUFFER);
-        store.deleteSegmentsWhenDurable(state.discardData(getEndOffset()));
+        shard.deleteSegmentsWhenDurable(state.discardData(getEndOffset()));
         closeLog();
     }
 
     void closeLog() {
-        closed = true;
-        startNextGeneration();
-    }
-
-    List<BatchLocation> listUnflushedLocations() {
-        return journal.listUnflushedLocations();
+        core.closeLog();
+        coldReader.removeWindows(0, Long.MAX_VALUE);
     }
 
     LogImage createImage() {
         journal.sealNewestEntry();
-        return state.createImage(store.getTickTimeMs());
-    }
-
-    /** A flush leaves the segment's write time unknown, and this check lowers it to the time of the last commit. */
-    void applyRetention(RetentionTimes times) {
-        if (stampedOffset != getCommittedOffset()) {
-            stampedOffset = getCommittedOffset();
-            lastCommitTimeMs = ClusterClock.UNKNOWN_TIME_MS;
-        }
-        lastCommitTimeMs = Math.min(lastCommitTimeMs, times.getWriteTimeMs());
-        state.segments.limitWriteTimes(lastCommitTimeMs);
-        long previousStartOffset = getStartOffset();
-        raiseStartOffset(state.segments.findExpiredEnd(config, getSizeBytes(), times));
-        if (getStartOffset() > previousStartOffset) {
-            notifyListener(Listener::onReadReady);
-        }
-    }
-
-    /** A running flush may extend the last segment, so its completion calls this again. */
-    void deleteSegmentsBelowStart() {
-        List<Segment> segments = state.getSegments();
-        if (!segments.isEmpty()) {
-            long limit = flushProgress.isRunning() ? segments.getLast().baseOffset() : Long.MAX_VALUE;
-            store.deleteSegmentsWhenDurable(state.segments.removeBelow(Math.min(limit, getStartOffset())));
-        }
-    }
-
-    void deleteSegmentWhenDurable(Segment segment) {
-        store.deleteSegmentsWhenDurable(List.of(segment));
+        return state.createImage(shard.getTickTimeMs());
     }
 
     /** Makes {@code snapshot} the received history of the state, which the caller then installs. */
@@ -366,32 +336,5 @@ final class WalBackedLog implements PartitionLog {
             }
         }
         receivedSnapshot = null;
-    }
-
-    private void raiseStartOffset(long offset) {
-        if (!closed && offset > getStartOffset()) {
-            // A follower starts at the first batch, so that must lie above the damage that is now hidden.
-            changeStart(offset, Math.max(state.getFirstBatchOffset(), state.findDamageEnd(offset)));
-            deleteSegmentsBelowStart();
-        }
-    }
-
-    private void changeStart(long startOffset, long knownBoundary) {
-        recordRemovalOfDamage();
-        state.advanceStartOffset(startOffset, knownBoundary);
-        journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));
-    }
-
-    /** Called before an operation that may remove damaged offsets. */
-    private void recordRemovalOfDamage() {
-        if (state.integrity.isDamaged()) {
-            store.scrubber.recordChange(this);
-        }
-    }
-
-    private void startNextGeneration() {
-        generation++;
-        stampedOffset = -1;
-        coldReader.clearWindows();
     }
 }

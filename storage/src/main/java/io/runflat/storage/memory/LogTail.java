@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest batches of one log, as consecutive chunks. Owned by the shard's event loop.
+ * The newest batches of one log, as chunks that are consecutive except where the log has skipped offsets. Owned by the shard's event loop.
  *
  * <p>Invariant: {@code firstOffset <= flushedOffset <= committedOffset <= endOffset}. The tail holds one pin on each chunk
  * that ends above the flushed offset.
@@ -29,6 +29,9 @@ public final class LogTail {
     private long committedPosition;
     private long endPosition;
     private long lastFlushBytes;
+
+    /** No offset at or above this one was skipped. */
+    private long skipEndOffset;
 
     public LogTail(ShardMemory memory, long offset) {
         this.memory = memory;
@@ -95,7 +98,49 @@ public final class LogTail {
     /** Returns the chunk that contains {@code offset}, or null if the tail does not. */
     public @Nullable Chunk findChunk(long offset) {
         boolean isInTail = offset < endOffset && (isInWritableChunk(offset) || offset >= getFirstOffset());
-        return isInTail ? findOwner(offset).chunk : null;
+        Chunk chunk = isInTail ? findOwner(offset).chunk : null;
+        return chunk != null && offset < chunk.getEndOffset() ? chunk : null;
+    }
+
+    /** Returns the first offset at or above {@code offset} that the tail contains, or the end offset. */
+    public long findNextOffset(long offset) {
+        if (offset < getFirstOffset()) {
+            return getFirstOffset();
+        }
+        if (offset >= endOffset || findChunk(offset) != null) {
+            return Math.min(offset, endOffset);
+        }
+        int nextIndex = findChunkIndex(offset) + 1;
+        return nextIndex < chunks.size() ? chunks.get(nextIndex).chunk.getBaseOffset() : endOffset;
+    }
+
+    /** Returns the first offset at or above {@code offset} that the tail does not contain. */
+    public long findContiguousEnd(long offset) {
+        if (offset >= skipEndOffset && offset >= getFirstOffset()) {
+            return Math.max(offset, endOffset);
+        }
+        long nextOffset = offset;
+        for (Chunk chunk = findChunk(offset); chunk != null; chunk = findChunk(nextOffset)) {
+            nextOffset = chunk.getEndOffset();
+        }
+        return nextOffset;
+    }
+
+    /** Returns the size of the batches between two offsets that are at or above the flushed offset. */
+    public long measureBytes(long fromOffset, long toOffset) {
+        return fromOffset < toOffset ? findLogicalPosition(toOffset) - findLogicalPosition(fromOffset) : 0;
+    }
+
+    /** Commits all batches and continues at {@code offset}, which is above the end offset. */
+    public void skipTo(long offset) {
+        advanceCommittedOffset(endOffset);
+        writableChunk = null;
+        if (flushedOffset == endOffset) {
+            flushedOffset = offset;
+        }
+        committedOffset = offset;
+        endOffset = offset;
+        skipEndOffset = offset;
     }
 
     public void advanceCommittedOffset(long offset) {
@@ -119,7 +164,7 @@ public final class LogTail {
         lastFlushBytes = position - flushedPosition;
         memory.addFlushableBytes(-lastFlushBytes);
         flushedPosition = position;
-        flushedOffset = offset;
+        flushedOffset = findNextOffset(offset);
     }
 
     public void truncateTo(long offset) {
@@ -151,6 +196,7 @@ public final class LogTail {
         flushedOffset = offset;
         committedOffset = offset;
         endOffset = offset;
+        skipEndOffset = 0;
         flushedPosition = 0;
         committedPosition = 0;
         endPosition = 0;
@@ -169,10 +215,11 @@ public final class LogTail {
             if (end == start) {
                 break;
             }
-            offset = owner.chunk.getOffsetAt(end);
+            long runEndOffset = owner.chunk.getOffsetAt(end);
             remainingBytes -= end - start;
             memory.pinChunk(owner);
-            runs.add(new BatchRun(owner, start, end - start, offset));
+            runs.add(new BatchRun(owner, start, end - start, runEndOffset));
+            offset = findNextOffset(runEndOffset);
         }
         return runs;
     }

@@ -1,5 +1,6 @@
 package io.runflat.storage.memory;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.storage.StorageConfig;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,7 +42,11 @@ public final class MemoryBudget {
     }
 
     public Chunk allocateChunk(int capacityBytes, long baseOffset) {
-        return new Chunk(allocator.buffer(capacityBytes, capacityBytes), baseOffset);
+        return new Chunk(allocateBuffer(capacityBytes), baseOffset);
+    }
+
+    ByteBuf allocateBuffer(int capacityBytes) {
+        return allocator.buffer(capacityBytes, capacityBytes);
     }
 
     void addPinnedBytes(long byteCount) {

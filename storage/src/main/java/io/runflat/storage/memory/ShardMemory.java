@@ -1,13 +1,18 @@
 package io.runflat.storage.memory;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /** The tail chunks of one shard. Cached chunks are evicted oldest first. Owned by the shard's event loop. */
 public final class ShardMemory {
     private final MemoryBudget budget;
+    private final Set<ByteBuf> copiedBuffers = Collections.newSetFromMap(new IdentityHashMap<>());
     private final SequencedSet<TailChunk> pinnedChunks = new LinkedHashSet<>();
     private final SequencedSet<TailChunk> cachedChunks = new LinkedHashSet<>();
     private long cachedBytes;
@@ -47,6 +52,19 @@ public final class ShardMemory {
         runs.forEach(run -> unpinChunk(run.owner()));
     }
 
+    /** Returns a copy for an I/O thread, until {@link #releaseBuffer}. The caller bounds the number of copies. */
+    public ByteBuf copyBuffer(ByteBuf source) {
+        ByteBuf copy = budget.allocateBuffer(source.readableBytes());
+        copiedBuffers.add(copy);
+        return copy.writeBytes(source, source.readerIndex(), source.readableBytes());
+    }
+
+    public void releaseBuffer(ByteBuf copy) {
+        if (copiedBuffers.remove(copy)) {
+            copy.release();
+        }
+    }
+
     public void evictExcess() {
         while (!cachedChunks.isEmpty() && cachedBytes > budget.getTailCacheBytesPerShard()) {
             CodeProbes.recordHit("storage.tail_eviction");
@@ -59,6 +77,8 @@ public final class ShardMemory {
     public void releaseAllChunks() {
         pinnedChunks.forEach(chunk -> chunk.chunk.releaseBuffer());
         cachedChunks.forEach(chunk -> chunk.chunk.releaseBuffer());
+        copiedBuffers.forEach(ByteBuf::release);
+        copiedBuffers.clear();
         pinnedChunks.clear();
         cachedChunks.clear();
     }

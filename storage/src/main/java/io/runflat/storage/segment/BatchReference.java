@@ -8,10 +8,9 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record in a segment for a batch that is stored in another file. It has the size of the smallest batch, so a repair
- * can replace any batch with one.
+ * The record in a segment for a batch that is stored in another file.
  *
- * @param fileIndex a shared file, or {@link #REPAIR_FILE}
+ * @param fileIndex a shared file, or {@link #REPAIR_FILE}, which only format version 1 wrote
  * @param copyPosition the position in the segment's copy file, which exists before the shared file is deleted
  */
 record BatchReference(

@@ -1,5 +1,6 @@
 package io.runflat.storage.segment;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.storage.file.Checksums;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,14 @@ public record IndexEntry(long offset, long position, long maxTimestampMs) {
         ByteBuffer input = slots.slice(index, SIZE);
         IndexEntry entry = new IndexEntry(input.getLong(), input.getLong(), input.getLong());
         return entry.position > 0 ? entry : null;
+    }
+
+    static IndexEntry readFrom(ByteBuf input) {
+        return new IndexEntry(input.readLong(), input.readLong(), input.readLong());
+    }
+
+    void writeTo(ByteBuf output) {
+        output.writeLong(offset).writeLong(position).writeLong(maxTimestampMs);
     }
 
     ByteBuffer encodeEntry(long segmentId) {

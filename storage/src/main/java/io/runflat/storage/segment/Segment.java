@@ -5,7 +5,10 @@ import static io.runflat.common.Checks.checkFormat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.StorageConfig;
+import io.runflat.storage.WriteTimes;
+import io.runflat.storage.file.FormatVersion;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.OptionalLong;
@@ -15,10 +18,11 @@ import java.util.OptionalLong;
  * {@link BatchReference references}; each run is padded to a block boundary, so that no append rewrites a block.
  *
  * @param id never reused, and the salt of the index checksums
- * @param endPosition the file position after the last batch
+ * @param endPosition the file position after the last batch, or 0 if there is no file
  * @param batchBytes the size of the batches, including the referenced ones
  * @param createdMs the local wall-clock time of the first write, which only decides when the next segment starts
  * @param writeTimeMs an upper bound, by the {@link ClusterClock}, of the time at which the last batch was committed
+ * @param compactionTimeMs see {@link WriteTimes}
  * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
  * @param sharedBytes the size of the batches in shared files, each rounded up to a block
  */
@@ -34,6 +38,7 @@ public record Segment(
         int indexIntervalBytes,
         long createdMs,
         long writeTimeMs,
+        long compactionTimeMs,
         int firstSharedIndex,
         long sharedBytes) {
     static final int HEADER_SIZE = 16;
@@ -44,13 +49,33 @@ public record Segment(
     static final String DATA_SUFFIX = ".log";
     static final String INDEX_SUFFIX = ".index";
     static final String COPY_SUFFIX = ".copy";
+
+    /** Only format version 1 wrote such files. */
     static final String REPAIR_SUFFIX = ".repair";
 
     private static final int DATA_MAGIC = 0x52465347; // "RFSG"
     private static final int INDEX_MAGIC = 0x52464958; // "RFIX"
-    private static final int FORMAT_VERSION = 1;
 
-    public static Segment decodeSegment(PartitionId partitionId, ByteBuf input) {
+    /** Describes offsets without data. {@code sizeBytes} is an estimate, and {@code maxTimestampMs} an upper bound. */
+    public static Segment createHole(PartitionId partitionId, OffsetRange range, long sizeBytes, long maxTimestampMs) {
+        return new Segment(
+                partitionId,
+                0,
+                range.startOffset(),
+                range.endOffset(),
+                0,
+                sizeBytes,
+                maxTimestampMs,
+                0,
+                1,
+                0,
+                ClusterClock.UNKNOWN_TIME_MS,
+                WriteTimes.NOT_COMPACTED,
+                0,
+                0);
+    }
+
+    static Segment decodeSegment(PartitionId partitionId, ByteBuf input, int formatVersion) {
         Segment segment = new Segment(
                 partitionId,
                 input.readLong(),
@@ -63,6 +88,7 @@ public record Segment(
                 input.readInt(),
                 input.readLong(),
                 input.readLong(),
+                formatVersion == FormatVersion.FIRST ? WriteTimes.NOT_COMPACTED : input.readLong(),
                 input.readInt(),
                 input.readLong());
         checkFormat(
@@ -75,7 +101,7 @@ public record Segment(
         return segment;
     }
 
-    public void encodeSegment(ByteBuf output) {
+    void encodeSegment(ByteBuf output) {
         output.writeLong(id)
                 .writeLong(baseOffset)
                 .writeLong(endOffset)
@@ -84,6 +110,7 @@ public record Segment(
         output.writeLong(maxTimestampMs).writeInt(maxBatchBytes).writeInt(indexIntervalBytes);
         output.writeLong(createdMs)
                 .writeLong(writeTimeMs)
+                .writeLong(compactionTimeMs)
                 .writeInt(firstSharedIndex)
                 .writeLong(sharedBytes);
     }
@@ -96,7 +123,11 @@ public record Segment(
         return sharedBytes > 0;
     }
 
-    public Segment withWriteTimeMs(long newWriteTimeMs) {
+    public WriteTimes getTimes() {
+        return new WriteTimes(writeTimeMs, compactionTimeMs);
+    }
+
+    public Segment withTimes(WriteTimes times) {
         return new Segment(
                 partitionId,
                 id,
@@ -108,7 +139,8 @@ public record Segment(
                 maxBatchBytes,
                 indexIntervalBytes,
                 createdMs,
-                newWriteTimeMs,
+                times.writeTimeMs(),
+                times.compactionTimeMs(),
                 firstSharedIndex,
                 sharedBytes);
     }
@@ -146,7 +178,7 @@ public record Segment(
     private ByteBuffer createHeader(int magic) {
         return ByteBuffer.allocate(HEADER_SIZE)
                 .putInt(magic)
-                .putInt(FORMAT_VERSION)
+                .putInt(FormatVersion.CURRENT)
                 .putLong(id)
                 .flip();
     }

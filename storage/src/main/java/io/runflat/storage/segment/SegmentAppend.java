@@ -7,7 +7,6 @@ import io.runflat.common.RecordBatches;
 import io.runflat.storage.file.BlockWriter;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
-import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.wal.BatchLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,17 +52,18 @@ final class SegmentAppend {
         return slots.nioBuffer();
     }
 
-    void writeRun(BatchRun run, BlockWriter output) throws IOException {
-        ByteBuf buffer = run.getBuffer();
-        ByteBuffer unwritten = run.createView();
+    /** {@code view} has the bytes of whole batches, which start at {@code startIndex} of {@code buffer}. */
+    void writeBatches(ByteBuf buffer, int startIndex, ByteBuffer view, BlockWriter output) throws IOException {
+        int length = view.remaining();
+        ByteBuffer unwritten = view.slice();
         endPosition = output.getPosition();
-        for (int index = run.index(); index < run.index() + run.length(); ) {
+        for (int index = startIndex; index < startIndex + length; ) {
             int size = RecordBatches.getSize(buffer, index);
             BatchReference reference = createReference(buffer, index);
             if (reference != null) {
-                output.putBytes(unwritten.limit(index - run.index()));
+                output.putBytes(unwritten.limit(index - startIndex));
                 output.putBytes(reference.encodeReference(segment.id()));
-                unwritten.limit(run.length()).position(index - run.index() + size);
+                unwritten.limit(length).position(index - startIndex + size);
             }
             endPosition += reference != null ? BatchReference.SIZE : size;
             indexBatch(buffer, index, size);
@@ -85,6 +85,7 @@ final class SegmentAppend {
                 segment.indexIntervalBytes(),
                 segment.createdMs(),
                 ClusterClock.UNKNOWN_TIME_MS,
+                segment.compactionTimeMs(),
                 firstSharedIndex,
                 sharedBytes);
     }
@@ -98,7 +99,6 @@ final class SegmentAppend {
         BatchLocation location = locations.get(nextLocationIndex++);
         int fileIndex = location.getFileIndex();
         if (!sharedFiles.canReference(fileIndex)
-                || RecordBatches.isPlaceholder(buffer, index)
                 || (sharedBytes > 0 && !context.config().sharing().isWithinSpan(firstSharedIndex, fileIndex))) {
             return null;
         }

@@ -74,7 +74,8 @@ public final class SegmentCopier {
     private IndexEntry copyBatches(Segment segment, IndexEntry start) throws IOException {
         int ioBytes = context.config().segments().ioBytes();
         try (FileHandle file = fileSystem.openFile(temporaryPath, OpenMode.DIRECT_WRITE);
-                SegmentScanner scanner = new SegmentScanner(context, segment, NO_EPOCHS, readBuffer, ioBytes)) {
+                SegmentScanner scanner =
+                        new SegmentScanner(context, Extent.coverSegment(segment), NO_EPOCHS, readBuffer, ioBytes)) {
             scanner.seekTo(start.offset(), start.position());
             for (long scannedBytes = 0; scannedBytes < ioBytes && !scanner.isAtEnd(); ) {
                 if (!scanner.nextBatch(true)) {

@@ -1,9 +1,11 @@
 package io.runflat.storage.segment;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
+import io.runflat.storage.WriteTimes;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,7 +77,20 @@ public final class SegmentFiles {
         long nowMs = context.clock().getWallClockMs();
         int intervalBytes = context.config().segments().indexIntervalBytes();
         return new Segment(
-                partitionId, id, baseOffset, baseOffset, 0, 0, Long.MIN_VALUE, 0, intervalBytes, nowMs, nowMs, 0, 0);
+                partitionId,
+                id,
+                baseOffset,
+                baseOffset,
+                0,
+                0,
+                Long.MIN_VALUE,
+                0,
+                intervalBytes,
+                nowMs,
+                ClusterClock.UNKNOWN_TIME_MS,
+                WriteTimes.NOT_COMPACTED,
+                0,
+                0);
     }
 
     void recordUnsyncedWrite(Segment segment) {

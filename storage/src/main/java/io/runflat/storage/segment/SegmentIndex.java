@@ -49,9 +49,9 @@ final class SegmentIndex {
         return new SegmentIndex(segment, slots, slots.capacity() / IndexEntry.SIZE);
     }
 
-    /** Returns the last entry that satisfies {@code condition}, which holds for a prefix, or the segment's start. */
-    IndexEntry findLastEntry(Predicate<IndexEntry> condition) {
-        IndexEntry result = IndexEntry.createFirstEntry(segment);
+    /** Returns the last entry that satisfies {@code condition}, which holds for a prefix, but none below {@code firstEntry}. */
+    IndexEntry findLastEntry(IndexEntry firstEntry, Predicate<IndexEntry> condition) {
+        IndexEntry result = firstEntry;
         int low = 1;
         int high = slotCount - 1;
         while (low <= high) {
@@ -63,7 +63,7 @@ final class SegmentIndex {
                 entry = IndexEntry.decodeEntry(slots, ++slot, segment.id());
             }
             if (entry != null && condition.test(entry)) {
-                result = entry;
+                result = entry.offset() >= firstEntry.offset() ? entry : firstEntry;
                 low = slot + 1;
             } else {
                 high = middle - 1;
@@ -73,8 +73,8 @@ final class SegmentIndex {
     }
 
     /**
-     * Returns the lowest known boundary above {@code offset}, at the latest the segment's end. A repair moves batches, so a
-     * slot that was rebuilt afterwards can be above the next one.
+     * Returns the lowest known boundary above {@code offset}, at the latest the segment's end. A repair of format version 1 moved
+     * batches, so a slot that was rebuilt afterwards can be above the next one.
      */
     IndexEntry findEntryAbove(long offset) {
         IndexEntry result = new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());
@@ -87,24 +87,13 @@ final class SegmentIndex {
         return result;
     }
 
-    /** Returns the highest position that an entry gives for {@code offset}, or 0. Only padding may precede it. */
-    long findLastPosition(long offset) {
-        long position = 0;
-        for (int slot = 1; slot < slotCount; slot++) {
-            IndexEntry entry = slots.getLong(slot * IndexEntry.SIZE) == offset
-                    ? IndexEntry.decodeEntry(slots, slot, segment.id())
-                    : null;
-            position = entry == null ? position : Math.max(position, entry.position());
-        }
-        return position;
-    }
-
     boolean hasSlot(int slot) {
         return slot < slotCount && IndexEntry.decodeEntry(slots, slot, segment.id()) != null;
     }
 
-    boolean hasMissingSlots() {
+    boolean hasMissingSlots(long fromPosition) {
+        int firstSlot = (int) Math.min(fromPosition / segment.indexIntervalBytes(), MAX_SLOT) + 1;
         long lastSlot = Math.min(segment.endPosition() / segment.indexIntervalBytes(), MAX_SLOT);
-        return !IntStream.rangeClosed(1, (int) lastSlot).allMatch(this::hasSlot);
+        return !IntStream.rangeClosed(firstSlot, (int) lastSlot).allMatch(this::hasSlot);
     }
 }

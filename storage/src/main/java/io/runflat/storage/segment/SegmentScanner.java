@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over the batches of a segment and verifies every byte. The batch checksum omits three fields: the base offset
+ * Iterates over the batches of an extent and verifies every byte. The batch checksum omits three fields: the base offset
  * must continue the previous batch, the leader epoch must match the epoch history, and a wrong length fails the checksum.
  * A missing or short file looks like corruption. A referenced batch is read only by {@link #loadBatch}.
  */
@@ -26,6 +26,7 @@ final class SegmentScanner implements Closeable {
     private static final int READ_GROWTH_FACTOR = 4;
 
     private final DirectoryContext context;
+    private final Extent extent;
     private final Segment segment;
     private final EpochHistory epochs;
     private final ReadBuffer readBuffer;
@@ -45,10 +46,11 @@ final class SegmentScanner implements Closeable {
     /** Not null if the reference at the next offset is intact, but its batch is not. */
     private @Nullable IndexEntry endOfBrokenReference;
 
-    SegmentScanner(DirectoryContext context, Segment segment, EpochHistory epochs, ReadBuffer readBuffer, int readBytes)
+    SegmentScanner(DirectoryContext context, Extent extent, EpochHistory epochs, ReadBuffer readBuffer, int readBytes)
             throws IOException {
         this.context = context;
-        this.segment = segment;
+        this.extent = extent;
+        this.segment = extent.segment();
         this.epochs = epochs;
         this.readBuffer = readBuffer;
         this.maxReadBytes = readBytes;
@@ -89,14 +91,23 @@ final class SegmentScanner implements Closeable {
         return reference != null ? reference.maxTimestampMs() : RecordBatches.getMaxTimestamp(window, batchIndex);
     }
 
-    /** A placeholder is never referenced. */
-    boolean isAtPlaceholder() {
-        return reference == null && RecordBatches.isPlaceholder(window, batchIndex);
+    /**
+     * Passes to {@code handler} those loaded batches that end above {@code fromOffset} and belong to the extent. Returns
+     * false if the handler has ended the iteration.
+     */
+    boolean visitBatches(long fromOffset, RecordBatches.BatchHandler handler) {
+        return RecordBatches.visitBatches(
+                getWindow(),
+                getBatchIndex(),
+                getBatchIndex() + getBatchBytes(),
+                Math.max(fromOffset, extent.startOffset()),
+                extent.endOffset(),
+                handler);
     }
 
-    /** Required after the file or the read buffer has changed. */
-    void discardWindow() {
-        window = Unpooled.EMPTY_BUFFER;
+    /** Only format version 1 stored placeholders, and never by reference. */
+    boolean isAtPlaceholder() {
+        return reference == null && RecordBatches.isPlaceholder(window, batchIndex);
     }
 
     /** Null if the current batch is in the segment itself. */
@@ -116,7 +127,7 @@ final class SegmentScanner implements Closeable {
     }
 
     boolean isAtEnd() {
-        return nextOffset >= segment.endOffset();
+        return nextOffset >= extent.endOffset();
     }
 
     void seekTo(long offset, long position) {
@@ -127,13 +138,16 @@ final class SegmentScanner implements Closeable {
 
     /** Moves to the last index entry that satisfies {@code condition}, and returns it. */
     IndexEntry seekToLastEntry(Predicate<IndexEntry> condition) throws IOException {
-        IndexEntry entry = getIndex().findLastEntry(condition);
+        IndexEntry entry = getIndex().findLastEntry(extent.firstEntry(), condition);
         seekTo(entry.offset(), entry.position());
         return entry;
     }
 
     /** Returns where verified reading can resume after the batch at the next offset turned out to be corrupt. */
     IndexEntry findEndOfCorruption() throws IOException {
+        if (file == null) {
+            return new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());
+        }
         return endOfBrokenReference != null ? endOfBrokenReference : getIndex().findEntryAbove(nextOffset);
     }
 
@@ -230,7 +244,7 @@ final class SegmentScanner implements Closeable {
 
     SegmentIndex getIndex() throws IOException {
         if (index == null) {
-            discardWindow();
+            window = Unpooled.EMPTY_BUFFER; // The index shares the read buffer.
             index = SegmentIndex.loadIndex(
                     context.fileSystem(), SegmentFiles.getIndexPath(context, segment), segment, readBuffer);
         }

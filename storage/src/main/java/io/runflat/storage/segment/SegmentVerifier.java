@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /** Runs one {@link SegmentQuery.Verify}, and derives the index slots of the batches that it passes. */
 final class SegmentVerifier {
     private final SegmentScanner scanner;
+    private final Extent extent;
     private final Segment segment;
     private final SegmentQuery.Verify query;
     private final List<ReadResult.Corrupt> corruptRanges = new ArrayList<>();
@@ -17,11 +18,12 @@ final class SegmentVerifier {
     private long startOffset = Long.MAX_VALUE;
     private long readBytes;
 
-    SegmentVerifier(SegmentScanner scanner, Segment segment, SegmentQuery.Verify query) {
+    SegmentVerifier(SegmentScanner scanner, Extent extent, SegmentQuery.Verify query) {
         this.scanner = scanner;
-        this.segment = segment;
+        this.extent = extent;
+        this.segment = extent.segment();
         this.query = query;
-        this.cursor = IndexEntry.createFirstEntry(segment);
+        this.cursor = extent.firstEntry();
     }
 
     /** The valid content of the slots that the verified batches cover. */
@@ -30,14 +32,15 @@ final class SegmentVerifier {
     }
 
     ReadResult.Verified verifyBatches() throws IOException {
-        // A repair may have moved the batch at the hint, so a mismatch there does not prove corruption.
+
         IndexEntry hint = query.startHint();
         boolean usesHint = hint != null && canContinueAt(hint);
         // An entry at the hint's offset could skip corrupt padding.
         long seekOffset = hint == null ? query.fromOffset() : hint.offset() - 1;
         cursor = hint != null && usesHint ? hint : scanner.seekToLastEntry(entry -> entry.offset() <= seekOffset);
         scanner.seekTo(cursor.offset(), cursor.position());
-        boolean hasMissingSlots = !usesHint && scanner.getIndex().hasMissingSlots();
+        boolean hasMissingSlots = !usesHint
+                && scanner.getIndex().hasMissingSlots(extent.firstEntry().position());
         // Without this minimum, corruption at the hint could make every step end at the hint again.
         long minEndOffset = hint == null ? 0 : hint.offset() + 1;
         while (!scanner.isAtEnd()
@@ -85,8 +88,8 @@ final class SegmentVerifier {
         } else {
             readBytes += end.position() - cursor.position();
         }
-        // After a repair, the last batch may end before the segment does.
-        int lastSlot = getSlot(scanner.isAtEnd() ? segment.endPosition() : end.position());
+        // After a repair of format version 1, the last batch may end before the segment does.
+        int lastSlot = getSlot(end.offset() == segment.endOffset() ? segment.endPosition() : end.position());
         for (int slot = getSlot(cursor.position()) + 1; slot <= lastSlot; slot++) {
             entriesBySlot.put(slot, end);
         }

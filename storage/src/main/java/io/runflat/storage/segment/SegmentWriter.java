@@ -13,13 +13,14 @@ import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.wal.BatchLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Appends to and repairs segment files. An append is not synced, because the WAL covers it until the next checkpoint. Both
- * operations are idempotent. Owned by the background loop.
+ * Appends to segment files, idempotently. A flush is not synced, because the WAL covers it until the next checkpoint. A copy
+ * is synced before it replaces a range. Owned by the background loop.
  */
 public final class SegmentWriter {
     private final DirectoryContext context;
@@ -37,24 +38,88 @@ public final class SegmentWriter {
     /** Returns the description of {@code segment} with {@code runs} appended, by reference where {@code locations} allow. */
     public Segment appendRuns(Segment segment, List<BatchRun> runs, List<BatchLocation> locations) throws IOException {
         SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), segment, locations);
-        try (FileHandle file = openDataFile(segment)) {
-            BlockWriter writer = createWriter(file, Blocks.alignUp(segment.endPosition()));
-            if (segment.endPosition() == 0) {
-                writer.putBytes(segment.createDataHeader());
-            }
+        files.recordUnsyncedWrite(segment);
+        Segment written = writeAppend(segment, append, context.scheduler()::recordWrite, output -> {
             for (BatchRun run : runs) {
-                append.writeRun(run, writer);
+                append.writeBatches(run.getBuffer(), run.index(), run.createView(), output);
             }
-            writer.finishWriting(Segment.PADDING);
-        }
-        if (append.getSlots().hasRemaining()) {
-            writeIndexSlots(segment, append.getFirstSlot(), append.getSlots());
-        }
-        Segment written = append.describeSegment();
+        });
         if (written.sharedBytes() > segment.sharedBytes()) {
             files.getSharedFiles().putSegment(written);
         }
         return written;
+    }
+
+    /**
+     * Appends the longest prefix of {@code data} that continues {@code segment}, matches {@code epochs} and ends by {@code
+     * limitOffset}. May modify {@code data}. The caller paces the write, so it does not delay flushes.
+     */
+    public Segment appendCopy(Segment segment, ByteBuf data, long limitOffset, EpochHistory epochs) throws IOException {
+        int length = measureValidPrefix(data, segment.endOffset(), limitOffset, epochs);
+        if (length == 0) {
+            return segment;
+        }
+        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), segment, List.of());
+        return writeAppend(
+                segment, append, _ -> {}, output -> append.writeBatches(data, 0, data.nioBuffer(0, length), output));
+    }
+
+    /** Makes a copy durable. {@code successor} is the extent that now has the offset after it. */
+    public Replacement syncReplacement(Segment segment, @Nullable Extent successor) throws IOException {
+        files.recordUnsyncedWrite(segment);
+        files.syncFiles(List.of(SegmentFiles.getDataPath(context, segment)));
+        files.syncDirectory();
+        if (successor == null || !successor.isHeld() || successor.startOffset() == segment.endOffset()) {
+            return new Replacement(segment, 0, null);
+        }
+        Segment next = successor.segment();
+        SegmentIndex index = SegmentIndex.loadIndex(
+                context.fileSystem(), SegmentFiles.getIndexPath(context, next), next, readBuffer);
+        return new Replacement(
+                segment,
+                next.id(),
+                index.findLastEntry(successor.firstEntry(), entry -> entry.offset() <= segment.endOffset()));
+    }
+
+    /** Clips a gap batch at {@code limitOffset} in place. */
+    private static int measureValidPrefix(ByteBuf data, long startOffset, long limitOffset, EpochHistory epochs) {
+        int index = 0;
+        long offset = startOffset;
+        while (offset < limitOffset
+                && SegmentScanner.isExpectedBatch(data, index, data.writerIndex(), offset, epochs)) {
+            if (RecordBatches.isGap(data, index)) {
+                data.setBytes(index, RecordBatches.clipGap(data, index, offset, limitOffset));
+            }
+            offset = RecordBatches.getEndOffset(data, index);
+            if (offset > limitOffset
+                    || epochs.findEpochOfOffset(offset - 1) != RecordBatches.getLeaderEpoch(data, index)
+                    || RecordBatches.isPlaceholder(data, index)) {
+                break;
+            }
+            index += RecordBatches.getSize(data, index);
+        }
+        return index;
+    }
+
+    private interface Content {
+        void writeContent(BlockWriter output) throws IOException;
+    }
+
+    private Segment writeAppend(Segment segment, SegmentAppend append, IntConsumer onWrite, Content content)
+            throws IOException {
+        try (FileHandle file =
+                context.fileSystem().openFile(SegmentFiles.getDataPath(context, segment), OpenMode.DIRECT_WRITE)) {
+            BlockWriter output = new BlockWriter(file, Blocks.alignUp(segment.endPosition()), staging, onWrite);
+            if (segment.endPosition() == 0) {
+                output.putBytes(segment.createDataHeader());
+            }
+            content.writeContent(output);
+            output.finishWriting(Segment.PADDING);
+        }
+        if (append.getSlots().hasRemaining()) {
+            writeIndexSlots(segment, append.getFirstSlot(), append.getSlots());
+        }
+        return append.describeSegment();
     }
 
     private void writeIndexSlots(Segment segment, long firstSlot, ByteBuffer slots) throws IOException {
@@ -67,33 +132,13 @@ public final class SegmentWriter {
         }
     }
 
-    /** Rewrites the corrupt ranges that {@code patch} covers, and verifies them and the batch after them. */
-    public ReadResult.Verified repairSegment(Segment segment, EpochHistory epochs, SegmentPatch patch)
+    /** Runs {@code query} and writes the missing slots that it passes.  */
+    public ReadResult.Verified rebuildIndex(Extent extent, EpochHistory epochs, SegmentQuery.Verify query)
             throws IOException {
-        ByteBuf batches = patch.batches();
-        if (new SegmentRepair(context, this, readBuffer, segment, epochs, patch).repairRanges()) {
-            files.syncFiles(List.of(SegmentFiles.getDataPath(context, segment)));
-            files.syncDirectory();
-        }
-        long endOffset = 0;
-        for (int index = 0;
-                RecordBatches.isValid(batches, index, batches.writerIndex());
-                index += RecordBatches.getSize(batches, index)) {
-            endOffset = RecordBatches.getEndOffset(batches, index);
-        }
-        long firstOffset = RecordBatches.getBaseOffset(batches, 0);
-        // Starting one offset earlier shows whether a placeholder now precedes the batches.
-        long fromOffset = patch.lostOffset() < firstOffset ? firstOffset - 1 : firstOffset;
-        return rebuildIndex(
-                segment, epochs, new SegmentQuery.Verify(fromOffset, null, endOffset + 1, Integer.MAX_VALUE));
-    }
-
-    /** Runs {@code query} and writes the missing slots that it passes. On this loop, no repair can move them meanwhile. */
-    public ReadResult.Verified rebuildIndex(Segment segment, EpochHistory epochs, SegmentQuery.Verify query)
-            throws IOException {
+        Segment segment = extent.segment();
         int readBytes = Math.min(query.sizeBytes(), staging.capacity());
-        try (SegmentScanner scanner = new SegmentScanner(context, segment, epochs, readBuffer, readBytes)) {
-            SegmentVerifier verifier = new SegmentVerifier(scanner, segment, query);
+        try (SegmentScanner scanner = new SegmentScanner(context, extent, epochs, readBuffer, readBytes)) {
+            SegmentVerifier verifier = new SegmentVerifier(scanner, extent, query);
             ReadResult.Verified result = verifier.verifyBatches();
             for (Map.Entry<Integer, IndexEntry> slot :
                     verifier.getEntriesBySlot().entrySet()) {
@@ -106,31 +151,7 @@ public final class SegmentWriter {
         }
     }
 
-    /** Durably adds {@code batches} to the repair file of {@code segment}, and returns their position. */
-    long appendToRepairFile(Segment segment, ByteBuf batches) throws IOException {
-        Path path = SegmentFiles.getPath(context, segment, Segment.REPAIR_SUFFIX);
-        try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
-            long position = Blocks.alignUp(file.getSize());
-            BlockWriter writer = createRepairWriter(file, position);
-            writer.putBytes(batches.nioBuffer());
-            writer.finishWriting(Segment.PADDING);
-            file.sync();
-            files.syncDirectory();
-            return position;
-        }
-    }
-
-    FileHandle openDataFile(Segment segment) throws IOException {
-        files.recordUnsyncedWrite(segment);
-        return context.fileSystem().openFile(SegmentFiles.getDataPath(context, segment), OpenMode.DIRECT_WRITE);
-    }
-
     BlockWriter createWriter(FileHandle file, long position) {
         return new BlockWriter(file, position, staging, context.scheduler()::recordWrite);
-    }
-
-    /** The caller of a repair paces it, so its writes do not delay flushes. */
-    BlockWriter createRepairWriter(FileHandle file, long position) {
-        return new BlockWriter(file, position, staging, _ -> {});
     }
 }

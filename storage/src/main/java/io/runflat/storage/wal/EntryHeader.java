@@ -30,7 +30,12 @@ public record EntryHeader(Type type, long logId, long version, long committedOff
         /** Replaces the log's damaged ranges and scrub progress. */
         INTEGRITY,
         /** Adds to the history that the next reset installs. In format version 1, the reset entry contains the history. */
-        SNAPSHOT_PIECE
+        SNAPSHOT_PIECE,
+        /** Installs the received history and leaves the offsets up to its start absent. */
+        SKIP,
+        LOST_RANGE,
+        /** Names a synced segment that replaces its offsets. */
+        REPLACE
     }
 
     /** Leaves {@code input} at the payload length. */

@@ -7,6 +7,7 @@ import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentFiles;
 import io.runflat.storage.segment.SegmentWriter;
@@ -28,7 +29,7 @@ public final class SyntheticCheckpoint {
             for (List<Segment> segments : segmentsByLog) {
                 LogState log = new LogState(segments.getFirst().partitionId(), ++logId, new ShardMemory(budget));
                 log.appendMarker(1);
-                segments.forEach(log.segments::putLast);
+                segments.forEach(segment -> log.extents.addLast(Extent.coverSegment(segment)));
                 log.tail.resetTo(segments.getLast().endOffset());
                 writer.writeImage(log.createImage(0));
             }

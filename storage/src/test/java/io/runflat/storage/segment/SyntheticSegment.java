@@ -41,6 +41,7 @@ public final class SyntheticSegment {
                 0,
                 0,
                 0,
+                0,
                 0);
         createSparseFile(SegmentFiles.getDataPath(context, segment), Blocks.alignUp(segment.endPosition()));
         createSparseFile(

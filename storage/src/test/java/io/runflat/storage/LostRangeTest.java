@@ -15,14 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A log with ten batches, a placeholder for offsets 10 to 19, and ten more batches. Timestamps equal offsets. */
-final class PlaceholderTest {
+/** A log with ten batches, a lost range at offsets 10 to 19, and ten more batches. Timestamps equal offsets. */
+final class LostRangeTest {
     private final SimulatedStorage storage = new SimulatedStorage(4).startDirectory();
 
-    /** Enough further data moves the placeholder from the tail to a segment. */
+    /** Enough further data moves the batches around the range from the tail to segments. */
     @ParameterizedTest
     @ValueSource(ints = {10, 500})
-    void placeholderIsNeitherServedNorSkipped(int laterBatchCount) {
+    void lostRangeIsNeitherServedNorSkipped(int laterBatchCount) {
         PartitionLog log = storage.createLog(0);
         List<TestBatch> earlier = appendBatches(log, 10);
         appendPlaceholder(log, 20, List.of());
@@ -40,7 +40,7 @@ final class PlaceholderTest {
     }
 
     @Test
-    void forwardsManySequencesInSeveralPlaceholders() {
+    void describesManySequencesInSeveralParts() {
         List<BatchSequence> sequences = LongStream.range(0, 1_100)
                 .mapToObj(index -> new BatchSequence(2 * index, index % 300, (short) 3, 2 * (int) (index / 300), 2))
                 .toList();
@@ -52,16 +52,16 @@ final class PlaceholderTest {
         storage.restartAfterPowerLoss();
 
         LogDamage damage = storage.findLog(0).getDamage();
-        ByteBuf first = Unpooled.buffer();
-        ByteBuf second = Unpooled.buffer();
-        assertThat(damage.writePlaceholder(0, 2_400, first)).isEqualTo(2_048);
-        assertThat(damage.writePlaceholder(2_048, 2_400, second)).isEqualTo(2_200);
-        assertThat(BatchSequence.decodeSequences(first, 0)).isEqualTo(sequences.subList(0, 1_024));
-        assertThat(BatchSequence.decodeSequences(second, 0)).isEqualTo(sequences.subList(1_024, 1_100));
+        LostRange first = damage.describeLostRange(0, 2_400);
+        LostRange second = damage.describeLostRange(2_048, 2_400);
+        assertThat(first.range()).isEqualTo(new OffsetRange(0, 2_048));
+        assertThat(second.range()).isEqualTo(new OffsetRange(2_048, 2_200));
+        assertThat(BatchSequence.decodeSequences(first)).isEqualTo(sequences.subList(0, 1_024));
+        assertThat(BatchSequence.decodeSequences(second)).isEqualTo(sequences.subList(1_024, 1_100));
     }
 
     @Test
-    void refusesSequenceOutsideThePlaceholder() {
+    void rejectsSequenceOutsideTheRange() {
         PartitionLog log = storage.createLog(0);
         List<BatchSequence> sequences =
                 List.of(new BatchSequence(0, 7, (short) 0, 0, 1), new BatchSequence(10, 7, (short) 0, 1, 1));
@@ -71,6 +71,7 @@ final class PlaceholderTest {
         assertThat(log.getEndOffset()).isZero();
     }
 
+    /** As a leader with protocol version 1 sends it. */
     private static void appendPlaceholder(PartitionLog log, long endOffset, List<BatchSequence> sequences) {
         ByteBuf placeholder = Unpooled.buffer();
         RecordBatches.writePlaceholder(

@@ -1,0 +1,97 @@
+package io.runflat.replication.repair;
+
+import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.storage.AbsentRange;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits the absent ranges of a log newest first, so that retention removes the other end. A peer chooses the start of each
+ * window, which is one of its segments. Within a window, fetches ascend.
+ */
+final class BackfillPlan implements FetchPlan {
+    private static final long NO_OFFSET = -1;
+
+    private final PartitionLog log;
+    private boolean enabled = true;
+    private long priorityOffset = NO_OFFSET;
+
+    /** The sweep has visited the offsets above the window. Those from {@link #nextOffset} to its end remain. */
+    private OffsetRange window = new OffsetRange(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    private long nextOffset = Long.MAX_VALUE;
+    private RangeFetch.@Nullable Target target;
+    private boolean isPriorityTarget;
+
+    BackfillPlan(PartitionLog log) {
+        this.log = log;
+    }
+
+    void setEnabled(boolean newEnabled) {
+        enabled = newEnabled;
+    }
+
+    void prioritizeOffset(long offset) {
+        priorityOffset = offset;
+    }
+
+    @Override
+    public boolean hasRanges() {
+        return enabled && !log.getRanges().isComplete();
+    }
+
+    @Override
+    public void startSweep() {
+        window = new OffsetRange(Long.MAX_VALUE, Long.MAX_VALUE);
+        nextOffset = Long.MAX_VALUE;
+    }
+
+    @Override
+    public RangeFetch.@Nullable Target chooseTarget() {
+        long anchorOffset = priorityOffset;
+        priorityOffset = NO_OFFSET;
+        Optional<RangeFetch.Target> priority = listAbsentRanges(0, Long.MAX_VALUE).stream()
+                .filter(range -> range.containsOffset(anchorOffset))
+                .map(range -> new RangeFetch.Target(range, anchorOffset))
+                .findFirst();
+        isPriorityTarget = priority.isPresent();
+        target = priority.orElseGet(this::chooseNextTarget);
+        return target;
+    }
+
+    @Override
+    public void recordResult(RangeFetch.Result result) {
+        if (target == null || isPriorityTarget) {
+            return;
+        }
+        if (target.anchorOffset() != RepairRequest.NO_ANCHOR) {
+            window =
+                    new OffsetRange(result.range().startOffset(), target.range().endOffset());
+        }
+        nextOffset = result.range().endOffset();
+    }
+
+    private RangeFetch.@Nullable Target chooseNextTarget() {
+        List<OffsetRange> inWindow = listAbsentRanges(nextOffset, window.endOffset());
+        if (!inWindow.isEmpty()) {
+            return new RangeFetch.Target(inWindow.getFirst(), RepairRequest.NO_ANCHOR);
+        }
+        List<OffsetRange> older = listAbsentRanges(0, window.startOffset());
+        return older.isEmpty()
+                ? null
+                : new RangeFetch.Target(older.getLast(), older.getLast().endOffset() - 1);
+    }
+
+    /** Returns the absent offsets between the two, in order. */
+    private List<OffsetRange> listAbsentRanges(long startOffset, long endOffset) {
+        return log.getRanges().listAbsentRanges().stream()
+                .map(AbsentRange::range)
+                .map(range -> new OffsetRange(
+                        Math.max(startOffset, range.startOffset()), Math.min(endOffset, range.endOffset())))
+                .filter(range -> enabled && range.startOffset() < range.endOffset())
+                .toList();
+    }
+}

@@ -1,0 +1,249 @@
+package io.runflat.replication.repair;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.ScheduledTask;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.RepairResponse;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RangeData;
+import io.runflat.storage.RangeWriter;
+import io.runflat.storage.WorkClass;
+import io.runflat.storage.WriteTimes;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies consecutive data from the peers into one new file, which then replaces those offsets. It ends at the end of the
+ * peer's segment, so the copy has that segment's size and write time. The next request overlaps the previous write.
+ *
+ * <p>Offsets are lost only if every other replica has answered that it lacks them: a peer that is down may hold the last copy.
+ */
+final class RangeFetch {
+    private static final Logger LOG = LoggerFactory.getLogger(RangeFetch.class);
+    private static final int MAX_PENDING_WRITES = 2;
+
+    /** A stalled or failed directory must not hold the shard's other fetches. */
+    private static final long WRITE_TIMEOUT_MS = 30_000;
+
+    /**
+     * What to fetch.
+     *
+     * @param anchorOffset see {@link RepairRequest}
+     */
+    record Target(OffsetRange range, long anchorOffset) {}
+
+    /**
+     * The offsets that a fetch has replaced, or that no peer could supply now.
+     *
+     * @param copiedBytes 0 if nothing was replaced
+     */
+    record Result(OffsetRange range, long copiedBytes) {}
+
+    private final ReplicaState replica;
+    private final PartitionLog log;
+    private final RepairPeers peers;
+    private final Queue<BrokerInfo> remainingPeers;
+    private final Consumer<Result> callback;
+
+    /** The replicas that have no good copy from {@link #startOffset} to {@link #missingEndOffset}. */
+    private final Set<Integer> lackingBrokerIds = new HashSet<>();
+
+    private long anchorOffset;
+    private long startOffset;
+    private long endOffset;
+    private long missingEndOffset;
+
+    /** The end of the data that was passed to the writer. */
+    private long nextOffset;
+
+    private @Nullable RangeWriter writer;
+    private @Nullable WriteTimes times;
+    private @Nullable ScheduledTask writeTimeout;
+    private long receivedBytes;
+    private int pendingWriteCount;
+    private long writerStartOffset;
+    private boolean hasRejectedData;
+    private boolean requestOpen;
+    private boolean finished;
+
+    RangeFetch(ReplicaState replica, RepairPeers peers, Target target, Consumer<Result> callback) {
+        this.replica = replica;
+        this.log = replica.getLog();
+        this.peers = peers;
+        this.remainingPeers = new ArrayDeque<>(peers.listPeers());
+        this.callback = callback;
+        this.anchorOffset = target.anchorOffset();
+        this.startOffset = target.range().startOffset();
+        this.nextOffset = startOffset;
+        this.endOffset = target.range().endOffset();
+        this.missingEndOffset = endOffset;
+        lackingBrokerIds.add(replica.getShard().getBrokerId());
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Starts the fetch, and continues it after each response and each write. */
+    void continueFetch() {
+        if (finished || requestOpen) {
+            return;
+        }
+        RangeWriter current = writer;
+        if (current != null && pendingWriteCount == 0 && current.getEndOffset() < nextOffset) {
+            handleRejectedData(current);
+        }
+        if (nextOffset < endOffset && !remainingPeers.isEmpty()) {
+            if (pendingWriteCount < MAX_PENDING_WRITES && !hasRejectedData) {
+                sendRequest(remainingPeers.element());
+            }
+        } else if (pendingWriteCount == 0) {
+            completeFetch();
+        }
+    }
+
+    /** Ends the fetch at once, and keeps nothing that is not committed. */
+    void abortFetch() {
+        if (writer != null) {
+            writer.abortRange();
+        }
+        reportResult(endOffset, 0);
+    }
+
+    private void sendRequest(BrokerInfo peer) {
+        requestOpen = true;
+        peers.sendRequest(peer, new RepairRequest(replica.getId(), nextOffset, endOffset, anchorOffset), response -> {
+            requestOpen = false;
+            if (!finished) {
+                handleResponse(peer.id(), response);
+                continueFetch();
+            }
+        });
+    }
+
+    private void handleResponse(int peerId, RepairResponse response) {
+        if (response.startOffset() > Math.max(nextOffset, log.getStartOffset())) {
+            // Retention or an explicit deletion has already given up the data below that offset.
+            CodeProbes.recordHit("replication.repair_below_peer_start");
+            log.advanceStartOffset(Math.min(response.startOffset(), log.getCommittedOffset()), () -> {});
+        }
+        if (anchorOffset != RepairRequest.NO_ANCHOR && !(response.data() instanceof RangeData.Unavailable)) {
+            anchorOffset = RepairRequest.NO_ANCHOR;
+            startOffset = response.offset();
+            nextOffset = startOffset;
+        }
+        switch (response.data()) {
+            case RangeData.Records records when matchesLog(records, response.leaderEpoch()) -> writeRecords(records);
+            // Batches of another epoch are an uncommitted suffix.
+            case RangeData.Records _ -> skipLackingPeer(peerId, Long.MAX_VALUE);
+            case RangeData.Missing missing -> skipLackingPeer(peerId, missing.endOffset());
+            case RangeData.Unavailable _ -> remainingPeers.remove();
+        }
+    }
+
+    private boolean matchesLog(RangeData.Records records, int leaderEpoch) {
+        return leaderEpoch
+                == log.getEpochHistory().findEpochOfOffset(records.range().startOffset());
+    }
+
+    private void skipLackingPeer(int peerId, long peerMissingEndOffset) {
+        remainingPeers.remove();
+        lackingBrokerIds.add(peerId);
+        missingEndOffset = Math.min(missingEndOffset, peerMissingEndOffset);
+    }
+
+    private void writeRecords(RangeData.Records records) {
+        long firstOffset = records.range().startOffset();
+        RangeWriter current = writer;
+        if (current == null && firstOffset <= Math.max(nextOffset, log.getStartOffset()) && firstOffset < endOffset) {
+            current = log.getRanges().createWriter(firstOffset, endOffset, WorkClass.BACKFILL);
+            writer = current;
+            writerStartOffset = firstOffset;
+        } else if (current == null || firstOffset != nextOffset) {
+            remainingPeers.remove();
+            return;
+        }
+        times = times == null ? records.times() : times.mergeWith(records.times());
+        endOffset = Math.min(endOffset, records.heldEndOffset());
+        nextOffset = Math.min(endOffset, records.range().endOffset());
+        long expectedEndOffset = nextOffset;
+        receivedBytes += records.data().readableBytes();
+        pendingWriteCount++;
+        restartWriteTimeout();
+        current.appendData(records.data(), () -> {
+            pendingWriteCount--;
+            hasRejectedData |= Objects.requireNonNull(writer).getEndOffset() < expectedEndOffset;
+            continueFetch();
+        });
+    }
+
+    /** The disk is full, or the peer's data continues in another epoch or is invalid. The next peer continues. */
+    private void handleRejectedData(RangeWriter current) {
+        hasRejectedData = false;
+        remainingPeers.poll();
+        nextOffset = current.getEndOffset();
+    }
+
+    private void completeFetch() {
+        RangeWriter current = writer;
+        if (current != null && current.getEndOffset() > Math.max(startOffset, writerStartOffset)) {
+            restartWriteTimeout();
+            remainingPeers.clear();
+            current.commitRange(
+                    WriteTimes.UNKNOWN.equals(times) ? null : times,
+                    isReplaced -> reportResult(current.getEndOffset(), isReplaced ? receivedBytes : 0));
+            return;
+        }
+        if (current != null) {
+            current.abortRange();
+        } else if (lackingBrokerIds.containsAll(replica.getInfo().replicas())) {
+            declareLoss(new OffsetRange(startOffset, missingEndOffset));
+        }
+        reportResult(missingEndOffset, 0);
+    }
+
+    private void declareLoss(OffsetRange range) {
+        if (log.getDamage().markLost(range)) {
+            CodeProbes.recordHit("replication.range_lost");
+            LOG.error(
+                    "No replica of {} has a good copy of {}. Consumers get CORRUPT_MESSAGE there, until they seek to"
+                            + " offset {} or the records below it are deleted",
+                    replica,
+                    range,
+                    range.endOffset());
+            replica.notifyListeners();
+        }
+    }
+
+    private void restartWriteTimeout() {
+        cancelWriteTimeout();
+        writeTimeout = replica.getShard().getLoop().scheduleMs(WRITE_TIMEOUT_MS, this::abortFetch);
+    }
+
+    private void cancelWriteTimeout() {
+        if (writeTimeout != null) {
+            writeTimeout.cancel();
+        }
+    }
+
+    private void reportResult(long resultEndOffset, long copiedBytes) {
+        if (!finished) {
+            finished = true;
+            cancelWriteTimeout();
+            if (requestOpen) {
+                peers.closeConnection();
+            }
+            callback.accept(new Result(new OffsetRange(startOffset, resultEndOffset), copiedBytes));
+        }
+    }
+}

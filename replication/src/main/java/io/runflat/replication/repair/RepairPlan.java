@@ -1,0 +1,68 @@
+package io.runflat.replication.repair;
+
+import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.storage.HeldRange;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import org.jspecify.annotations.Nullable;
+
+/** Visits the corrupt and lost ranges of a log in offset order. */
+final class RepairPlan implements FetchPlan {
+    /** After this many repairs that each revealed corruption right after them, the rest of the segment is copied too. */
+    private static final int MAX_ADJACENT_REPAIRS = 2;
+
+    private final PartitionLog log;
+    private long nextOffset;
+    private int adjacentRepairCount;
+
+    RepairPlan(PartitionLog log) {
+        this.log = log;
+    }
+
+    @Override
+    public boolean hasRanges() {
+        return findDamagedRange(0) != null;
+    }
+
+    @Override
+    public void startSweep() {
+        nextOffset = 0;
+        adjacentRepairCount = 0;
+    }
+
+    @Override
+    public RangeFetch.@Nullable Target chooseTarget() {
+        OffsetRange damaged = findDamagedRange(nextOffset);
+        if (damaged == null) {
+            return null;
+        }
+        if (damaged.startOffset() > nextOffset) {
+            adjacentRepairCount = 0;
+        }
+        long startOffset = Math.max(nextOffset, damaged.startOffset());
+        long endOffset =
+                adjacentRepairCount < MAX_ADJACENT_REPAIRS ? damaged.endOffset() : findHeldEnd(damaged.endOffset());
+        return new RangeFetch.Target(new OffsetRange(startOffset, endOffset), RepairRequest.NO_ANCHOR);
+    }
+
+    @Override
+    public void recordResult(RangeFetch.Result result) {
+        nextOffset = result.range().endOffset();
+        adjacentRepairCount = result.copiedBytes() > 0 ? adjacentRepairCount + 1 : 0;
+    }
+
+    private long findHeldEnd(long endOffset) {
+        return log.getRanges().listHeldRanges().stream()
+                .map(HeldRange::range)
+                .filter(range -> range.containsOffset(endOffset - 1))
+                .mapToLong(OffsetRange::endOffset)
+                .findFirst()
+                .orElse(endOffset);
+    }
+
+    private @Nullable OffsetRange findDamagedRange(long offset) {
+        OffsetRange corrupt = log.getDamage().findCorruptRange(offset);
+        OffsetRange lost = log.getDamage().findLostRange(offset);
+        return corrupt == null || (lost != null && lost.startOffset() < corrupt.startOffset()) ? lost : corrupt;
+    }
+}

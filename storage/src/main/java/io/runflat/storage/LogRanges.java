@@ -1,0 +1,47 @@
+package io.runflat.storage;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Which offsets of a log are held and which are absent, and the bulk access that repair, backfill and compaction share.
+ * Owned by the shard's event loop.
+ *
+ * <p>Offsets that compaction has emptied are held as a <i>gap batch</i>, which has no records and may be split at any
+ * offset. Every other batch has the same offsets on all replicas, so any replica can supply any range.
+ */
+public interface LogRanges {
+    /** In offset order, without lost and deleted offsets. */
+    List<AbsentRange> listAbsentRanges();
+
+    default long getAbsentBytes() {
+        return listAbsentRanges().stream()
+                .mapToLong(AbsentRange::estimatedBytes)
+                .sum();
+    }
+
+    default boolean isComplete() {
+        return listAbsentRanges().isEmpty();
+    }
+
+    /** The offset below which all data is durable and none is absent. Corrupt and lost ranges do not limit it. */
+    long getContiguousDurableOffset();
+
+    /** Estimates the size of the batches between the offsets, absent ones included. */
+    long estimateBytes(long startOffset, long endOffset);
+
+    /** In offset order. The newest data may be only in memory and in the WAL, and is then not listed. */
+    List<HeldRange> listHeldRanges();
+
+    /** Returns the start of the held, absent or unflushed range that contains {@code offset}: a batch boundary. */
+    long findRangeStart(long offset);
+
+    /**
+     * Reads about 1 MiB, from the batch that contains {@code offset} to at most {@code endOffset}, as background I/O that
+     * bypasses the caches. {@code callback} never runs inline.
+     */
+    void readRange(long offset, long endOffset, WorkClass workClass, Consumer<RangeData> callback);
+
+    /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
+    RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);
+}

@@ -1,0 +1,106 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.Unpooled;
+import io.runflat.storage.LogConfig;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.segment.Extent;
+import io.runflat.storage.wal.EntryHeader;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One open log's state, journal and listener, with the mutations that its readers, its flushes and its retention cause.
+ * Once closed, it ignores them. Owned by the shard's event loop.
+ */
+final class JournaledLog {
+    static final LogConfig DEFAULT_CONFIG =
+            new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 1L << 30, Long.MAX_VALUE);
+
+    final ShardResources shard;
+    final LogState state;
+    final LogJournal journal;
+    final FlushProgress flushProgress = new FlushProgress();
+
+    private final Consumer<JournaledLog> onIntegrityChange;
+    private PartitionLog.@Nullable Listener listener;
+    private LogConfig config = DEFAULT_CONFIG;
+    private boolean closed;
+
+    /** {@code onIntegrityChange} leads to a later call of {@link #persistIntegrity}. */
+    JournaledLog(ShardResources shard, LogState state, Consumer<JournaledLog> onIntegrityChange) {
+        this.shard = shard;
+        this.state = state;
+        this.onIntegrityChange = onIntegrityChange;
+        this.journal = new LogJournal(
+                state, shard.submitter, shard.memory, () -> notifyListener(PartitionLog.Listener::onDurableAdvanced));
+    }
+
+    void setListener(PartitionLog.Listener newListener) {
+        listener = newListener;
+    }
+
+    void notifyListener(Consumer<PartitionLog.Listener> notification) {
+        if (listener != null && !closed) {
+            notification.accept(listener);
+        }
+    }
+
+    LogConfig getConfig() {
+        return config;
+    }
+
+    void setConfig(LogConfig newConfig) {
+        config = newConfig;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void closeLog() {
+        closed = true;
+    }
+
+    /** Returns whether the result of a query on {@code extent} still describes this log. */
+    boolean containsExtent(Extent extent) {
+        return !closed && state.extents.containsExtent(extent);
+    }
+
+    void raiseStartOffset(long offset) {
+        if (!closed && offset > state.getStartOffset()) {
+            // A follower starts at the first batch, so that must lie above the damage that is now hidden.
+            changeStart(offset, Math.max(state.getFirstBatchOffset(), state.findDamageEnd(offset)));
+            shard.deleteSegmentsWhenDurable(state.removeSegmentsBelowStart());
+        }
+    }
+
+    /** Does nothing unless {@code boundary}, a batch boundary, is between the first batch and the start offset. */
+    void raiseFirstBatchOffset(long boundary) {
+        if (boundary > state.getFirstBatchOffset() && boundary <= state.getStartOffset()) {
+            changeStart(state.getStartOffset(), boundary);
+        }
+    }
+
+    void recordIntegrityChange() {
+        onIntegrityChange.accept(this);
+    }
+
+    /** Called before an operation that may remove damaged offsets. */
+    void recordRemovalOfDamage() {
+        if (state.integrity.isDamaged()) {
+            recordIntegrityChange();
+        }
+    }
+
+    void persistIntegrity() {
+        if (!closed) {
+            journal.logMutation(EntryHeader.Type.INTEGRITY, state.integrity.encodeIntegrity(Unpooled.buffer()));
+        }
+    }
+
+    private void changeStart(long startOffset, long knownBoundary) {
+        recordRemovalOfDamage();
+        state.advanceStartOffset(startOffset, knownBoundary);
+        journal.logMutation(EntryHeader.Type.START_OFFSET, Unpooled.copyLong(startOffset, state.getFirstBatchOffset()));
+    }
+}

@@ -1,0 +1,135 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.EventLoop;
+import io.runflat.common.RecordBatches;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.RangeData;
+import io.runflat.storage.WorkClass;
+import io.runflat.storage.WriteTimes;
+import io.runflat.storage.memory.Chunk;
+import io.runflat.storage.segment.Extent;
+import io.runflat.storage.segment.ReadResult;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.segment.SegmentQuery;
+import java.util.function.Consumer;
+
+/** Reads one log for {@link LogRanges#readRange}. Owned by the shard's event loop. */
+final class RangeReader {
+    private final JournaledLog log;
+    private final DirectoryServices services;
+    private final EventLoop loop;
+    private final LogState state;
+    private final DamageTracker damage;
+
+    /** Where the last read ended, which saves the next one the index lookup. */
+    private long hintSegmentId;
+
+    private long hintOffset = -1;
+    private long hintPosition;
+
+    RangeReader(JournaledLog log, DamageTracker damage) {
+        this.log = log;
+        this.services = log.shard.services;
+        this.loop = log.shard.loop;
+        this.state = log.state;
+        this.damage = damage;
+    }
+
+    void readRange(long offset, long endOffset, WorkClass workClass, Consumer<RangeData> callback) {
+        Extent extent = state.extents.findExtent(Math.max(offset, state.getStartOffset()));
+        Runnable onGranted = () -> loop.execute(() -> startRead(offset, endOffset, callback));
+        if (extent != null && extent.isHeld()) {
+            long sizeBytes = Math.min(getMaxBytes(), extent.estimateBytes(offset, endOffset));
+            services.context().budget().requestOperation(workClass, sizeBytes, onGranted);
+        } else {
+            onGranted.run();
+        }
+    }
+
+    private void startRead(long requestedOffset, long endOffset, Consumer<RangeData> callback) {
+        long offset = Math.max(requestedOffset, state.getStartOffset());
+        Extent extent = state.extents.findExtent(offset);
+        long damageEndOffset = state.integrity.findEndOfDamage(offset);
+        if (log.isClosed() || offset >= endOffset) {
+            callback.accept(new RangeData.Unavailable());
+        } else if (extent == null) {
+            readTail(offset, endOffset, Long.MAX_VALUE, callback);
+        } else if (!extent.isHeld()) {
+            callback.accept(new RangeData.Missing(extent.endOffset()));
+        } else if (damageEndOffset > offset) {
+            readTail(offset, endOffset, damageEndOffset, callback);
+        } else {
+            readExtent(extent, offset, endOffset, callback);
+        }
+    }
+
+    private void readExtent(Extent extent, long offset, long endOffset, Consumer<RangeData> callback) {
+        Segment segment = extent.segment();
+        long position =
+                hintSegmentId == segment.id() && hintOffset == offset ? hintPosition : SegmentQuery.UNKNOWN_POSITION;
+        SegmentQuery query = new SegmentQuery.ReadBatches(offset, position, getMaxBytes());
+        services.segmentReader()
+                .submitQuery(
+                        extent.limitTo(endOffset),
+                        state.epochs.createCopy(),
+                        query,
+                        result -> loop.execute(() -> {
+                            if (result instanceof ReadResult.Batches(Chunk chunk, long endPosition)) {
+                                hintSegmentId = segment.id();
+                                hintOffset = chunk.getEndOffset();
+                                hintPosition = endPosition;
+                                ByteBuf data = chunk.getBuffer().slice(0, chunk.getSizeBytes());
+                                OffsetRange range = new OffsetRange(chunk.getBaseOffset(), chunk.getEndOffset());
+                                try {
+                                    callback.accept(
+                                            new RangeData.Records(data, range, extent.endOffset(), segment.getTimes()));
+                                } finally {
+                                    chunk.releaseBuffer();
+                                }
+                            } else if (result instanceof ReadResult.Corrupt corrupt && log.containsExtent(extent)) {
+                                damage.recordCorruption(extent, corrupt);
+                                readTail(
+                                        offset, endOffset, Math.min(corrupt.endOffset(), extent.endOffset()), callback);
+                            } else {
+                                callback.accept(new RangeData.Unavailable());
+                            }
+                        }));
+    }
+
+    /** Reports {@code missingEndOffset} if the tail lacks {@code offset}. */
+    private void readTail(long offset, long endOffset, long missingEndOffset, Consumer<RangeData> callback) {
+        Chunk chunk = state.tail.findChunk(offset);
+        if (chunk == null) {
+            callback.accept(new RangeData.Missing(missingEndOffset));
+            return;
+        }
+        ByteBuf data = Unpooled.buffer();
+        long nextOffset = offset;
+        while (chunk != null && nextOffset < endOffset && data.readableBytes() < getMaxBytes()) {
+            RecordBatches.visitBatches(
+                    chunk.getBuffer(),
+                    chunk.findPosition(nextOffset),
+                    chunk.getSizeBytes(),
+                    nextOffset,
+                    endOffset,
+                    (buffer, index) -> {
+                        data.writeBytes(buffer, index, RecordBatches.getSize(buffer, index));
+                        return true;
+                    });
+            nextOffset = chunk.getEndOffset();
+            chunk = state.tail.findChunk(nextOffset);
+        }
+
+        callback.accept(new RangeData.Records(
+                data,
+                new OffsetRange(RecordBatches.getBaseOffset(data, 0), Math.min(nextOffset, endOffset)),
+                state.tail.findContiguousEnd(offset),
+                WriteTimes.UNKNOWN));
+    }
+
+    private int getMaxBytes() {
+        return services.context().config().segments().ioBytes();
+    }
+}

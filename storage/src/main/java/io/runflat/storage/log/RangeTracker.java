@@ -1,0 +1,132 @@
+package io.runflat.storage.log;
+
+import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
+import io.runflat.storage.AbsentRange;
+import io.runflat.storage.HeldRange;
+import io.runflat.storage.LogRanges;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RangeData;
+import io.runflat.storage.RangeWriter;
+import io.runflat.storage.WorkClass;
+import io.runflat.storage.memory.LogTail;
+import io.runflat.storage.segment.Extent;
+import io.runflat.storage.segment.Replacement;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.wal.EntryHeader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Describes the ranges of one log and publishes their replacements. Owned by the shard's event loop. */
+final class RangeTracker implements LogRanges {
+    private final JournaledLog log;
+    private final LogState state;
+    private final DamageTracker damage;
+    private final ColdLogReader coldReader;
+    private final RangeReader reader;
+
+    /** The first absent offset before each replacement that is not yet durable, in WAL order. */
+    private final Queue<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
+
+    RangeTracker(JournaledLog log, DamageTracker damage, ColdLogReader coldReader) {
+        this.log = log;
+        this.state = log.state;
+        this.damage = damage;
+        this.coldReader = coldReader;
+        this.reader = new RangeReader(log, damage);
+    }
+
+    @Override
+    public List<AbsentRange> listAbsentRanges() {
+        if (!state.extents.hasHoles()) {
+            return List.of();
+        }
+        List<AbsentRange> ranges = new ArrayList<>();
+        for (Extent hole : state.extents.getHoles()) {
+            long offset = Math.max(hole.startOffset(), state.getFirstBatchOffset());
+            while (offset < hole.endOffset()) {
+                OffsetRange lost = state.integrity.lostRanges.findRange(offset);
+                long endOffset = lost == null ? hole.endOffset() : Math.min(hole.endOffset(), lost.startOffset());
+                if (Math.max(offset, state.getStartOffset()) < endOffset) {
+                    ranges.add(
+                            new AbsentRange(new OffsetRange(offset, endOffset), hole.estimateBytes(offset, endOffset)));
+                }
+                offset = lost == null ? hole.endOffset() : lost.endOffset();
+            }
+        }
+        return ranges;
+    }
+
+    @Override
+    public long getContiguousDurableOffset() {
+        long offset = Math.min(log.journal.getDurableOffset(), findFirstAbsentOffset());
+        return undurableAbsentOffsets.isEmpty() ? offset : Math.min(offset, Collections.min(undurableAbsentOffsets));
+    }
+
+    @Override
+    public long estimateBytes(long startOffset, long endOffset) {
+        LogTail tail = state.tail;
+        long tailBytes = tail.measureBytes(
+                Math.max(startOffset, tail.getFlushedOffset()), Math.min(endOffset, tail.getEndOffset()));
+        return tailBytes
+                + state.extents.listExtents(startOffset, endOffset).stream()
+                        .mapToLong(extent -> extent.estimateBytes(startOffset, endOffset))
+                        .sum();
+    }
+
+    @Override
+    public List<HeldRange> listHeldRanges() {
+        return state.extents.getExtents().stream()
+                .filter(Extent::isHeld)
+                .map(extent -> new HeldRange(
+                        new OffsetRange(extent.startOffset(), extent.endOffset()),
+                        extent.getSizeBytes(),
+                        extent.segment().getTimes()))
+                .toList();
+    }
+
+    @Override
+    public long findRangeStart(long offset) {
+        Extent extent = state.extents.findExtent(offset);
+        return extent != null ? extent.startOffset() : state.extents.findLastEnd(offset);
+    }
+
+    @Override
+    public void readRange(long offset, long endOffset, WorkClass workClass, Consumer<RangeData> callback) {
+        reader.readRange(offset, endOffset, workClass, callback);
+    }
+
+    @Override
+    public RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass) {
+        return new ReplacementWriter(
+                log, damage, new OffsetRange(startOffset, endOffset), workClass, this::publishReplacement);
+    }
+
+    private long findFirstAbsentOffset() {
+        List<AbsentRange> ranges = listAbsentRanges();
+        return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().range().startOffset();
+    }
+
+    private void publishReplacement(Replacement replacement, Runnable onDurable) {
+        CodeProbes.recordHit("storage.range_replaced");
+        undurableAbsentOffsets.add(findFirstAbsentOffset());
+        log.recordRemovalOfDamage();
+        List<Segment> unused = state.replaceRange(replacement);
+        log.journal.logMutation(EntryHeader.Type.REPLACE, replacement.encodeReplacement(Unpooled.buffer()));
+        coldReader.removeWindows(
+                replacement.segment().baseOffset(), replacement.segment().endOffset());
+        log.shard.submitter.submitBarrier(() -> {
+            // Not with the deletions of retention, which a full disk may run before they are durable.
+            log.shard.services.segmentFiles().deleteSegments(unused);
+            undurableAbsentOffsets.remove();
+            log.notifyListener(PartitionLog.Listener::onDurableAdvanced);
+            onDurable.run();
+        });
+        log.notifyListener(PartitionLog.Listener::onReadReady);
+    }
+}

@@ -1,0 +1,169 @@
+package io.runflat.storage.log;
+
+import static io.runflat.common.Checks.checkState;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.EventLoop;
+import io.runflat.storage.EpochHistory;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.RangeWriter;
+import io.runflat.storage.WorkClass;
+import io.runflat.storage.WriteTimes;
+import io.runflat.storage.io.IoTask;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.Extent;
+import io.runflat.storage.segment.Replacement;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.segment.SegmentWriter;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the operations of one {@link RangeWriter} on the background loop, one at a time. Owned by the shard's event loop. */
+final class ReplacementWriter implements RangeWriter {
+    /** Makes a synced file part of the log. */
+    interface Publisher {
+        void publishReplacement(Replacement replacement, Runnable onDurable);
+    }
+
+    /** Runs on the background loop. */
+    private interface FileOperation<T> {
+        T runOperation(SegmentWriter writer) throws IOException;
+    }
+
+    private final JournaledLog log;
+    private final DamageTracker damage;
+    private final WorkClass workClass;
+    private final DirectoryServices services;
+    private final EventLoop loop;
+    private final ShardMemory memory;
+    private final LogState state;
+    private final Publisher publisher;
+    private final long limitOffset;
+    private final int generation;
+    private final Queue<Runnable> operations = new ArrayDeque<>();
+    private Segment segment;
+    private boolean aborted;
+    private boolean published;
+
+    ReplacementWriter(
+            JournaledLog log, DamageTracker damage, OffsetRange range, WorkClass workClass, Publisher publisher) {
+        this.log = log;
+        this.damage = damage;
+        this.workClass = workClass;
+        this.services = log.shard.services;
+        this.loop = log.shard.loop;
+        this.memory = log.shard.memory;
+        this.state = log.state;
+        this.publisher = publisher;
+        this.limitOffset = Math.min(range.endOffset(), state.tail.getCommittedOffset());
+        this.generation = state.getGeneration();
+        this.segment = services.segmentFiles().createSegment(state.partitionId, range.startOffset());
+    }
+
+    @Override
+    public long getEndOffset() {
+        return segment.endOffset();
+    }
+
+    @Override
+    public void appendData(ByteBuf data, Runnable onWritten) {
+        ByteBuf copy = memory.copyBuffer(data);
+        submitOperation(() -> {
+            Segment target = segment;
+            EpochHistory epochs = state.epochs.createCopy();
+            runFileOperation(
+                    copy.readableBytes(), writer -> writer.appendCopy(target, copy, limitOffset, epochs), written -> {
+                        memory.releaseBuffer(copy);
+                        segment = Objects.requireNonNullElse(written, target);
+                        if (!aborted) {
+                            onWritten.run();
+                        }
+                    });
+        });
+    }
+
+    @Override
+    public void commitRange(@Nullable WriteTimes times, Consumer<Boolean> callback) {
+        // Corruption that continues after the range is recorded first, so that the log never looks undamaged in
+        // between.
+        submitOperation(() -> damage.verifyBatch(segment.endOffset(), () -> replaceRange(times, callback)));
+    }
+
+    private void replaceRange(@Nullable WriteTimes times, Consumer<Boolean> callback) {
+        Segment written = segment.withTimes(times != null ? times : findReplacedTimes());
+        Extent successor = state.extents.findExtent(written.endOffset());
+        boolean isEmpty = written.endOffset() == written.baseOffset();
+        runFileOperation(0, writer -> isEmpty ? null : writer.syncReplacement(written, successor), replacement -> {
+            if (replacement != null && isWritable()) {
+                published = true;
+                publisher.publishReplacement(replacement, () -> callback.accept(true));
+            } else if (!aborted) {
+                abortRange();
+                callback.accept(false);
+            }
+        });
+    }
+
+    @Override
+    public void abortRange() {
+        if (!aborted && !published) {
+            aborted = true;
+            submitOperation(() -> services.segmentFiles().deleteSegments(List.of(segment)));
+        }
+    }
+
+    private boolean isWritable() {
+        return !aborted && !log.isClosed() && generation == state.getGeneration();
+    }
+
+    private WriteTimes findReplacedTimes() {
+        return state.extents.listExtents(segment.baseOffset(), segment.endOffset()).stream()
+                .filter(Extent::isHeld)
+                .map(extent -> extent.segment().getTimes())
+                .reduce(WriteTimes::mergeWith)
+                .orElse(WriteTimes.UNKNOWN);
+    }
+
+    private void submitOperation(Runnable operation) {
+        checkState(!published, "Range writer is used after its commit");
+        operations.add(operation);
+        if (operations.size() == 1) {
+            operation.run();
+        }
+    }
+
+    /** {@code callback} receives null if the disk is full or the result is no longer needed. Then the next operation starts. */
+    private <T> void runFileOperation(
+            int sizeBytes, FileOperation<@Nullable T> operation, Consumer<@Nullable T> callback) {
+        Consumer<@Nullable T> completion = result -> loop.execute(() -> {
+            callback.accept(result);
+            operations.remove();
+            if (!operations.isEmpty()) {
+                operations.element().run();
+            }
+        });
+        if (!isWritable() || services.context().status().isFull()) {
+            completion.accept(null);
+            return;
+        }
+        IoTask task = () -> {
+            T result = null;
+            try {
+                result = operation.runOperation(services.segmentWriter());
+            } finally {
+                completion.accept(result);
+            }
+        };
+        services.context()
+                .budget()
+                .requestOperation(
+                        workClass,
+                        sizeBytes,
+                        () -> services.context().background().submitTask(0, task));
+    }
+}

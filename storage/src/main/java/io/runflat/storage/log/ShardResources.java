@@ -1,0 +1,62 @@
+package io.runflat.storage.log;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.storage.StorageConfig;
+import io.runflat.storage.memory.ShardMemory;
+import io.runflat.storage.segment.Segment;
+import io.runflat.storage.wal.WalSubmitter;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/** What the logs of one shard share. Owned by the shard's event loop. */
+final class ShardResources {
+    final DirectoryServices services;
+    final StorageConfig config;
+    final EventLoop loop;
+    final ShardMemory memory;
+    final WalSubmitter submitter;
+
+    /** Segments whose removal is not yet durable, in WAL order. */
+    private final Queue<List<Segment>> pendingDeletions = new ArrayDeque<>();
+
+    private long tickTimeMs;
+
+    ShardResources(DirectoryServices services, EventLoop loop, ShardMemory memory) {
+        this.services = services;
+        this.config = services.context().config();
+        this.loop = loop;
+        this.memory = memory;
+        this.submitter = new WalSubmitter(loop, services.walWriter());
+        updateTickTime();
+    }
+
+    /** The monotonic time of the last tick, which saves a clock call per batch. */
+    long getTickTimeMs() {
+        return tickTimeMs;
+    }
+
+    void updateTickTime() {
+        tickTimeMs = loop.getClock().getMonotonicMs();
+    }
+
+    /** Deletes the files once the entry that removed them from their log is durable, since recovery expects them. */
+    void deleteSegmentsWhenDurable(List<Segment> segments) {
+        if (!segments.isEmpty()) {
+            pendingDeletions.add(segments);
+            submitter.submitBarrier(() -> services.segmentFiles().deleteSegments(pendingDeletions.remove()));
+        }
+    }
+
+    /**
+     * For a WAL that waits for a checkpoint, which waits for space. A crash then leaves these segments missing, but they
+     * hold only data that is then deleted again.
+     */
+    void deleteSegmentsBeforeDurable() {
+        if (!pendingDeletions.isEmpty()) {
+            CodeProbes.recordHit("storage.deletion_before_durable");
+            pendingDeletions.forEach(services.segmentFiles()::deleteSegments);
+        }
+    }
+}
