@@ -1,9 +1,12 @@
 package io.runflat.groups;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import java.util.List;
@@ -50,6 +53,12 @@ final class FakeShard implements Shard, Shards {
     @Override
     public List<Partition> getPartitions() {
         return List.of(replica);
+    }
+
+    @Override
+    public void redirectAppend(
+            PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
+        callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
     }
 
     @Override

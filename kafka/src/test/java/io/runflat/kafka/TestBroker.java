@@ -2,6 +2,7 @@ package io.runflat.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
@@ -25,7 +26,9 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.SecurityImage;
+import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.testkit.SimulatedEventLoop;
@@ -257,6 +260,12 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         @Override
         public Collection<? extends Partition> getPartitions() {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void redirectAppend(
+                PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
+            callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
         }
 
         @Override

@@ -7,5 +7,7 @@ import java.util.function.LongSupplier;
  *
  * @param refusals belongs to the request's connection, and identifies it
  * @param responseTimeMs when a response with an error was written; {@link Long#MAX_VALUE} until then
+ * @param reversesRetries whether the client retries batches without a producer ID byte for byte, but not in their order
  */
-public record AppendOrigin(RefusalHistory refusals, long arrivalTimeMs, LongSupplier responseTimeMs) {}
+public record AppendOrigin(
+        RefusalHistory refusals, long arrivalTimeMs, LongSupplier responseTimeMs, boolean reversesRetries) {}

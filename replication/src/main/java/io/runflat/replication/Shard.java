@@ -1,5 +1,6 @@
 package io.runflat.replication;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
@@ -19,6 +20,9 @@ public interface Shard {
     /** Returns null if the broker holds no usable replica of the partition. */
     @Nullable
     Partition findPartition(PartitionId partitionId);
+
+    /** Stands in for {@link Partition#append} if {@link #findPartition} returns null. The result is always an error. */
+    void redirectAppend(PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback);
 
     Collection<? extends Partition> getPartitions();
 

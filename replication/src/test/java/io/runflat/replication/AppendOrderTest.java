@@ -8,6 +8,8 @@ import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of batches without a producer ID. */
 class AppendOrderTest {
@@ -54,6 +56,104 @@ class AppendOrderTest {
             assertThat(cluster.waitForResult(cluster.getBroker(1).append(value)).error)
                     .isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
+    }
+
+    @Test
+    void batchesThatTheOldLeaderRefusesAreStoredInOrderWhateverTheOrderOfTheirRetries() {
+        List<ByteBuf> batches =
+                LongStream.range(0, 4).mapToObj(this::createBatch).toList();
+        useReversingClients();
+        cluster.handoverTarget = 2;
+        cluster.publishImage();
+        List<AppendResult> refusals = batches.stream()
+                .map(batch -> cluster.getBroker(1).appendBatch(batch.copy(), 1))
+                .toList();
+        cluster.electLeader(2, List.of(1, 2, 3));
+
+        for (AppendResult refusal : refusals) {
+            assertThat(cluster.waitForResult(refusal).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        }
+        for (int index = batches.size() - 1; index >= 0; index--) {
+            assertThat(sendBatch(2, batches.get(index)).baseOffset).isEqualTo(index);
+        }
+        assertThat(sendBatch(2, batches.getFirst()).baseOffset)
+                .as("an identical new batch")
+                .isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void batchesThatAreUncommittedAtAnElectionAreStoredOnceAndInOrder(int newLeader) {
+        List<ByteBuf> batches =
+                LongStream.range(0, 4).mapToObj(this::createBatch).toList();
+        useReversingClients();
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
+        batches.subList(0, 2).forEach(batch -> cluster.getBroker(1).appendBatch(batch.copy(), 1));
+        cluster.scheduler.runForMs(50);
+        // The followers apply the election before these two reach them.
+        batches.subList(2, 4).forEach(batch -> cluster.getBroker(1).appendBatch(batch.copy(), 1));
+        cluster.electLeader(newLeader, List.of(1, 2, 3));
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
+
+        for (int index = batches.size() - 1; index >= 0; index--) {
+            assertThat(sendBatch(newLeader, batches.get(index)).baseOffset).isEqualTo(index);
+        }
+        assertThat(cluster.getBroker(newLeader).readCommitted()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @Test
+    void batchForTheNewLeaderDoesNotOvertakeOneThatIsForwarded() {
+        useReversingClients();
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(5_000);
+        ByteBuf first = createBatch(1);
+        sendBatch(1, first);
+
+        cluster.getBroker(2).appendBatch(first, 1);
+        AppendResult third = cluster.getBroker(2).appendFromClient(3, 1);
+        cluster.scheduler.runForMs(10);
+        cluster.getBroker(1).appendFromClient(2, 1);
+
+        cluster.waitForResult(third);
+        assertThat(cluster.getBroker(2).readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void forwardedBatchThatWasTruncatedIsNotADuplicate() {
+        useReversingClients();
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(200);
+        List.of(1, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
+        ByteBuf batch = createBatch(1);
+        sendBatch(1, batch);
+        assertThat(cluster.getBroker(2).getLog().getEndOffset()).isEqualTo(1);
+        for (int id : List.of(1, 3)) {
+            cluster.getBroker(id).crash();
+            cluster.getBroker(id).start();
+        }
+        cluster.electLeader(3, List.of(1, 2, 3));
+        cluster.commitValues(100);
+        cluster.electLeader(2, List.of(1, 2, 3));
+
+        sendBatch(2, batch);
+        assertThat(cluster.getBroker(2).readCommitted()).containsExactly(100L, 1L);
+    }
+
+    @Test
+    void batchOfAClientThatRebuildsItsRetriesIsNotForwarded() {
+        cluster.electLeader(2, List.of(1, 2, 3));
+
+        assertThat(sendBatch(1, createBatch(1)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.scheduler.runForMs(100);
+        assertThat(cluster.getBroker(2).getLog().getEndOffset()).isZero();
+    }
+
+    private void useReversingClients() {
+        List.of(1, 2, 3).forEach(id -> cluster.getBroker(id).clientsReverseRetries = true);
+    }
+
+    private AppendResult sendBatch(int brokerId, ByteBuf batch) {
+        return cluster.waitForResult(cluster.getBroker(brokerId).appendBatch(batch.copy(), 1));
     }
 
     private ByteBuf createBatch(long value) {

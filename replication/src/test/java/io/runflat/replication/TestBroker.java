@@ -16,6 +16,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.directory.DataDirectories;
+import io.runflat.testkit.ControllerClocks;
 import io.runflat.testkit.SimulatedEventLoop;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
@@ -41,6 +42,7 @@ final class TestBroker {
     DataDirectory directory;
     long epoch;
     boolean fenced;
+    boolean clientsReverseRetries;
     DirectoryHealth reportedHealth = DirectoryHealth.HEALTHY;
 
     private final SimulationScheduler scheduler;
@@ -98,6 +100,7 @@ final class TestBroker {
                 ioLoops,
                 scheduler.createRandom(),
                 process.getAllocator()));
+        directory.getLogStore(0).setClusterClock(new ControllerClocks().startClusterClock(process));
         scheduler.runUntilComplete(directory.start(1));
         manager = new ReplicaManager(
                 id,
@@ -210,7 +213,8 @@ final class TestBroker {
                         : new AppendOrigin(
                                 connections.computeIfAbsent(connectionId, _ -> new RefusalHistory()),
                                 shardLoop.getClock().getMonotonicMs(),
-                                () -> responseTimeMs[0]);
+                                () -> responseTimeMs[0],
+                                clientsReverseRetries);
             }
         }));
         return result;

@@ -4,6 +4,8 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.config.KafkaServerConfig;
+import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.protocol.ClientSoftware;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -25,7 +27,11 @@ public final class ApiVersionsApi implements ApiFamily {
                 5,
                 ApiVersionsRequestData.class,
                 AccessRule.allowBeforeAuthentication(),
-                (request, context) -> context.sendResponse(createResponse(request, registry)));
+                (request, context) -> {
+                    ClientSoftware.recordName(
+                            ((InFlightRequest) context).getConnection().getChannel(), request.clientSoftwareName());
+                    context.sendResponse(createResponse(request, registry));
+                });
     }
 
     private ApiVersionsResponseData createResponse(ApiVersionsRequestData request, ApiRegistry registry) {

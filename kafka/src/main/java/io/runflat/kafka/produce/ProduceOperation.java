@@ -5,6 +5,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.kafka.protocol.BrokerAddress;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.replication.AppendOrigin;
@@ -37,6 +38,7 @@ final class ProduceOperation {
     private final InFlightRequest request;
     private final Shards shards;
     private final short acks;
+    private final boolean reversesRetries;
     private final int timeoutMs;
     private final long arrivalTimeMs;
     private final ProduceResponseData response = new ProduceResponseData();
@@ -49,6 +51,9 @@ final class ProduceOperation {
         this.request = request;
         this.shards = shards;
         this.acks = data.acks();
+        // With acks=0 no client retries.
+        this.reversesRetries = acks != 0
+                && ClientSoftware.reversesRetries(request.getConnection().getChannel());
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
         this.arrivalTimeMs = getClock().getMonotonicMs();
@@ -77,7 +82,7 @@ final class ProduceOperation {
     }
 
     AppendOrigin createOrigin(RefusalHistory refusals) {
-        return new AppendOrigin(refusals, arrivalTimeMs, this::getResponseTimeMs);
+        return new AppendOrigin(refusals, arrivalTimeMs, this::getResponseTimeMs, reversesRetries);
     }
 
     /** Returns the response's error for one that a partition reported. */

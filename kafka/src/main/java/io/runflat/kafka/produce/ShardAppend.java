@@ -33,8 +33,6 @@ final class ShardAppend {
     /** Each compressed batch counts as at least this much, for the cost of opening its stream. */
     private static final int MIN_DECOMPRESSED_BYTES = 2048;
 
-    private static final ApiError NOT_LEADER_ERROR = new ApiError(Errors.NOT_LEADER_OR_FOLLOWER);
-
     private final ProduceOperation operation;
     private final ValidationQueue queue;
     private final AppendOrigin origin;
@@ -167,8 +165,7 @@ final class ShardAppend {
                 }
                 failBatch(validationError);
             } else if (partition == null) {
-                refusals.recordRefusal(partitionId, range.readIdentity(), RefusalHistory.NO_EPOCH, origin);
-                failBatch(NOT_LEADER_ERROR);
+                queue.getShard().redirectAppend(partitionId, range.frame(), range.index(), range.length(), this);
             } else {
                 partition.append(range.frame(), range.index(), range.length(), operation.getTimeoutMs(), this);
             }

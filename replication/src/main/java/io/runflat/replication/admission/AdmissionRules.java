@@ -4,11 +4,14 @@ import static io.runflat.replication.admission.Decision.NO_TIMESTAMP;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
+import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory.Refusal;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
+import io.runflat.replication.admission.Decision.Redirect;
 import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
@@ -43,24 +46,44 @@ public final class AdmissionRules {
 
     private final ReplicaState replica;
     private final PartitionLog log;
+    private final AwaitedRetries awaitedRetries;
     private final BooleanSupplier isLeadershipExpected;
     private final Runnable resumeLater;
 
     /** {@code resumeLater} has the held batches decided again in a later task. */
-    AdmissionRules(ReplicaState replica, BooleanSupplier isLeadershipExpected, Runnable resumeLater) {
+    AdmissionRules(
+            ReplicaState replica,
+            AwaitedRetries awaitedRetries,
+            BooleanSupplier isLeadershipExpected,
+            Runnable resumeLater) {
         this.replica = replica;
         this.log = replica.getLog();
+        this.awaitedRetries = awaitedRetries;
         this.isLeadershipExpected = isLeadershipExpected;
         this.resumeLater = resumeLater;
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
+        AwaitedRetries.Entry original = awaitedRetries.findOriginal(batch);
+        if (original != null && (leader != null || original.baseOffset() < log.getCommittedOffset())) {
+            CodeProbes.recordHit("replication.awaited_retry");
+            return new Duplicate(leader, original.baseOffset(), original.logAppendTimeMs());
+        }
         if (batch.overtakesRetry()) {
             CodeProbes.recordHit("replication.pipelined_batch_refused");
             return leader == null ? NOT_LEADER : new Reject(PartitionError.EARLIER_BATCH_REFUSED);
         }
         if (leader == null) {
-            return isLeadershipExpected.getAsBoolean() && canWait(batch, SHORT_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
+            return isLeadershipExpected.getAsBoolean() && canWait(batch, SHORT_WAIT_MS)
+                    ? Wait.ELECTION
+                    : new Redirect();
+        }
+        if (batch.wasAppended && isInLog(batch)) {
+            CodeProbes.recordHit("replication.forwarded_batch_in_log");
+            return new Duplicate(
+                    leader,
+                    RecordBatches.getBaseOffset(batch.source, batch.index),
+                    Decision.readLogAppendTime(batch.source, batch.index));
         }
         long classification = log.getProducerHistory().classifyBatch(batch.source, batch.index);
         if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
@@ -81,10 +104,24 @@ public final class AdmissionRules {
         return gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
     }
 
+    /** Batches at the same leader epoch and offset are identical. */
+    private boolean isInLog(IncomingBatch batch) {
+        int epoch = RecordBatches.getLeaderEpoch(batch.source, batch.index);
+        LogPosition end = log.getEpochHistory().findEpochEnd(epoch);
+        return end != null
+                && end.epoch() == epoch
+                && RecordBatches.getEndOffset(batch.source, batch.index) <= end.offset();
+    }
+
     private Decision decideNewBatch(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
         if (!batch.identity.isIdempotent()) {
             if (leader.isDraining()) {
                 return canWait(batch, LONG_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
+            }
+            if (batch.isForwardable()
+                    && awaitedRetries.mayHaveBatchesInTransit(leader.getStartTimeMs())
+                    && canWait(batch, SHORT_WAIT_MS)) {
+                return Wait.FORWARDED_BATCHES;
             }
         } else if (!log.getProducerHistory().containsProducer(batch.identity.producerId())
                 && !replica.getStore().hasProducerCapacity()) {

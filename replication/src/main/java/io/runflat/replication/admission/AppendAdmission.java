@@ -8,6 +8,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
+import io.runflat.replication.admission.Decision.Redirect;
 import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class AppendAdmission {
     private final ReplicaState replica;
     private final Supplier<@Nullable Leader> findLeader;
+    private final BatchForwarder forwarder;
+    private final AwaitedRetries awaitedRetries;
     private final AdmissionRules rules;
     private final WaitingBatches waiting = new WaitingBatches();
     private final Ticker.Task tickTask;
@@ -37,14 +40,19 @@ public final class AppendAdmission {
     private boolean passRequired;
 
     public AppendAdmission(
-            ReplicaState replica, Supplier<@Nullable Leader> findLeader, BooleanSupplier isLeadershipExpected) {
+            ReplicaState replica,
+            BatchForwarder forwarder,
+            Supplier<@Nullable Leader> findLeader,
+            BooleanSupplier isLeadershipExpected) {
         this.replica = replica;
         this.findLeader = findLeader;
+        this.forwarder = forwarder;
+        this.awaitedRetries = new AwaitedRetries(replica.getShard());
         CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
-        this.rules = new AdmissionRules(replica, isLeadershipExpected, resumeTask::requestRun);
+        this.rules = new AdmissionRules(replica, awaitedRetries, isLeadershipExpected, resumeTask::requestRun);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
-            return !waiting.isEmpty();
+            return awaitedRetries.removeExpired() || !waiting.isEmpty();
         });
     }
 
@@ -59,6 +67,13 @@ public final class AppendAdmission {
             batch.copyBytes();
         } else if (passRequired) {
             decideWaitingBatches();
+        }
+    }
+
+    /** Called when a leader epoch of this replica has ended, before the next role can truncate the log. */
+    public void onLeaderResigned() {
+        if (replica.getInfo().leader() != replica.getShard().getBrokerId()) {
+            awaitedRetries.removeUncommitted(replica.getLog().getCommittedOffset());
         }
     }
 
@@ -93,9 +108,10 @@ public final class AppendAdmission {
                 batch.rejectBatch(error, leader == null ? RefusalHistory.NO_EPOCH : leader.getEpoch());
             case Append append -> appendBatch(batch, append.leader());
             case Duplicate duplicate -> {
-                recordAcceptance(batch, duplicate.logAppendTimeMs());
-                duplicate.leader().awaitCommit(duplicate.baseOffset(), batch.recordCount, batch.timeoutMs, batch);
+                awaitedRetries.removeOriginal(batch);
+                acceptBatch(batch, duplicate.leader(), duplicate.baseOffset(), duplicate.logAppendTimeMs());
             }
+            case Redirect _ -> forwarder.redirectBatch(batch);
         }
         return true;
     }
@@ -116,11 +132,11 @@ public final class AppendAdmission {
             RecordBatches.setLogAppendTime(batch.source, batch.index, logAppendTimeMs);
         }
         long baseOffset = leader.appendBatch(batch.source, batch.index, batch.length);
-        recordAcceptance(batch, logAppendTimeMs);
-        leader.awaitCommit(baseOffset, batch.recordCount, batch.timeoutMs, batch);
+        acceptBatch(batch, leader, baseOffset, logAppendTimeMs);
     }
 
-    private void recordAcceptance(IncomingBatch batch, long logAppendTimeMs) {
+    /** The batch is in the log at {@code baseOffset}. Without a {@code leader} it is committed. */
+    private void acceptBatch(IncomingBatch batch, @Nullable Leader leader, long baseOffset, long logAppendTimeMs) {
         batch.recordAcceptance();
         if (logAppendTimeMs != Decision.NO_TIMESTAMP) {
             batch.callback.setLogAppendTime(logAppendTimeMs);
@@ -129,5 +145,47 @@ public final class AppendAdmission {
             waiting.markOvertaken(batch);
             passRequired = true;
         }
+        if (batch.isForwarded()) {
+            awaitRetry(batch, baseOffset, logAppendTimeMs);
+        }
+        if (leader == null || batch.isForwarded()) {
+            batch.onAppendComplete(PartitionError.NONE, baseOffset);
+        } else if (batch.isForwardable()) {
+            leader.awaitCommit(
+                    baseOffset,
+                    batch.recordCount,
+                    batch.timeoutMs,
+                    (error, _) -> completeForwardable(batch, error, baseOffset, logAppendTimeMs));
+        } else {
+            leader.awaitCommit(baseOffset, batch.recordCount, batch.timeoutMs, batch);
+        }
+    }
+
+    /** After an error, the partition's leader learns where the batch is, so that its retry keeps that position. */
+    private void completeForwardable(IncomingBatch batch, PartitionError error, long baseOffset, long logAppendTimeMs) {
+        if (error == PartitionError.NONE) {
+            batch.onAppendComplete(error, baseOffset);
+        } else if (replica.getInfo().leader() == replica.getShard().getBrokerId()) {
+            awaitRetry(batch, baseOffset, logAppendTimeMs);
+            batch.callback.onAppendComplete(error, -1);
+        } else {
+            // The role has just ended, so the uncommitted batch is still in memory.
+            replica.getLog()
+                    .read(baseOffset, baseOffset + batch.recordCount, batch.length, true, (source, index, _, _) -> {
+                        batch.source = source;
+                        batch.index = index;
+                        batch.wasAppended = true;
+                    });
+            if (batch.wasAppended) {
+                forwarder.redirectBatch(batch);
+            } else {
+                batch.onAppendComplete(error, -1);
+            }
+        }
+    }
+
+    private void awaitRetry(IncomingBatch batch, long baseOffset, long logAppendTimeMs) {
+        awaitedRetries.addBatch(batch, baseOffset, logAppendTimeMs);
+        tickTask.activate();
     }
 }

@@ -1,18 +1,31 @@
 package io.runflat.replication.admission;
 
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.leader.Leader;
+import org.jspecify.annotations.Nullable;
 
 /** What happens to a batch now. */
 sealed interface Decision {
     long NO_TIMESTAMP = -1;
 
+    static long readLogAppendTime(ByteBuf stored, int index) {
+        return RecordBatches.hasLogAppendTime(stored, index)
+                ? RecordBatches.getMaxTimestamp(stored, index)
+                : NO_TIMESTAMP;
+    }
+
     record Append(Leader leader) implements Decision {}
 
-    /** The batch's content is in the log at {@code baseOffset}, and it succeeds when that is committed. */
-    record Duplicate(Leader leader, long baseOffset, long logAppendTimeMs) implements Decision {}
+    /** The batch's content is in the log at {@code baseOffset}, and it succeeds when that is committed. Without
+     * a {@code leader} it already is. */
+    record Duplicate(@Nullable Leader leader, long baseOffset, long logAppendTimeMs) implements Decision {}
 
     record Reject(PartitionError error) implements Decision {}
+
+    /** This replica does not lead; see {@link BatchForwarder}. */
+    record Redirect() implements Decision {}
 
     /** The batch is held and decided again later. */
     enum Wait implements Decision {
@@ -20,6 +33,8 @@ sealed interface Decision {
         ELECTION,
         /** For memory. All later batches of the partition wait too, so that small ones cannot starve a large one. */
         MEMORY,
+        /** For earlier batches of the same client that another broker may be forwarding. */
+        FORWARDED_BATCHES,
         /** For the stored batch with the same sequences to be read. */
         STORED_BATCH,
         /** For an earlier sequence. Unlike the other reasons, this lets the connection's later batches pass. */

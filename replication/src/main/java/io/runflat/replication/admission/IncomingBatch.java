@@ -10,10 +10,12 @@ import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.admission.ForwardingService.ForwardedAppend;
 import org.jspecify.annotations.Nullable;
 
 /** One append, from its arrival to its result. Every result passes through it and into the connection's history. */
 final class IncomingBatch implements AppendCallback {
+    final PartitionId partitionId;
     final BatchIdentity identity;
     final int length;
     final int recordCount;
@@ -32,10 +34,11 @@ final class IncomingBatch implements AppendCallback {
     @Nullable
     StoredBatchSearch search;
 
+    /** Whether an earlier leader appended the batch, at the position in its header. */
+    boolean wasAppended;
+
     /** Whether a later request of the same producer was admitted while this batch waited for its predecessor. */
     boolean delaysResponse;
-
-    private final PartitionId partitionId;
 
     IncomingBatch(
             PartitionId partitionId,
@@ -53,7 +56,13 @@ final class IncomingBatch implements AppendCallback {
         this.callback = callback;
         this.arrivalTimeMs = arrivalTimeMs;
         this.origin = callback.getOrigin();
-        this.identity = BatchIdentity.readIdentity(source, index, length);
+        if (callback instanceof ForwardedAppend forwarded) {
+            this.identity =
+                    new BatchIdentity(RecordBatches.NO_PRODUCER_ID, (short) -1, -1, forwarded.request.clientChecksum());
+            this.wasAppended = forwarded.request.wasAppended();
+        } else {
+            this.identity = BatchIdentity.readIdentity(source, index, length);
+        }
         this.recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
     }
 
@@ -61,6 +70,14 @@ final class IncomingBatch implements AppendCallback {
     @Nullable
     RefusalHistory getConnection() {
         return origin == null ? null : origin.refusals();
+    }
+
+    boolean isForwardable() {
+        return origin != null && origin.reversesRetries() && !identity.isIdempotent();
+    }
+
+    boolean isForwarded() {
+        return callback instanceof ForwardedAppend;
     }
 
     void copyBytes() {

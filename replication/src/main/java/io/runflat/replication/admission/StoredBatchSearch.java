@@ -137,8 +137,6 @@ final class StoredBatchSearch implements BatchSink {
                         && RecordBatches.getBaseTimestamp(stored, 0) == RecordBatches.getBaseTimestamp(incoming, 0);
         status = isSame ? Status.SAME_CONTENT : Status.OTHER_CONTENT;
         baseOffset = RecordBatches.getBaseOffset(stored, 0);
-        if (RecordBatches.hasLogAppendTime(stored, 0)) {
-            logAppendTimeMs = RecordBatches.getMaxTimestamp(stored, 0);
-        }
+        logAppendTimeMs = Decision.readLogAppendTime(stored, 0);
     }
 }

@@ -10,6 +10,7 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.admission.AppendAdmission;
+import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.follower.Follower;
 import io.runflat.replication.follower.LeaderSessions;
 import io.runflat.replication.leader.FollowerSessions;
@@ -46,13 +47,14 @@ final class Replica implements Partition, PartitionLog.Listener {
             ProposalBatcher proposals,
             LeaderSessions leaderSessions,
             FollowerSessions followerSessions,
-            RepairScheduler repairs) {
+            RepairScheduler repairs,
+            BatchForwarder forwarder) {
         this.state = state;
         this.log = state.getLog();
         this.proposals = proposals;
         this.leaderSessions = leaderSessions;
         this.followerSessions = followerSessions;
-        this.admission = new AppendAdmission(state, this::findLeader, this::isLeadershipExpected);
+        this.admission = new AppendAdmission(state, forwarder, this::findLeader, this::isLeadershipExpected);
         this.repairer = new RangeRepairer(state, repairs);
         log.setListener(this);
         applyConfig();
@@ -121,6 +123,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         leader = null;
         if (previousLeader != null) {
             previousLeader.resign();
+            admission.onLeaderResigned();
         }
         if (follower != null) {
             follower.stop();

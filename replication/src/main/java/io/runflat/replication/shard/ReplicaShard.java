@@ -1,17 +1,22 @@
 package io.runflat.replication.shard;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
+import io.runflat.replication.admission.BatchForwarder;
+import io.runflat.replication.admission.ForwardingService;
 import io.runflat.replication.follower.LeaderSessions;
 import io.runflat.replication.leader.FollowerSessions;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
+import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.repair.RepairScheduler;
@@ -36,6 +41,7 @@ final class ReplicaShard implements Shard {
     private final ShardContext context;
     private final ShardLogs logs;
     private final RepairScheduler repairs;
+    private final BatchForwarder forwarder;
     private final ProposalBatcher proposals;
     private final LeaderSessions leaderSessions;
     private final FollowerSessions followerSessions;
@@ -56,10 +62,13 @@ final class ReplicaShard implements Shard {
         this.logs = logs;
         this.proposals = new ProposalBatcher(context, controller);
         this.repairs = new RepairScheduler(context.getLoop(), transport);
+        this.forwarder = new BatchForwarder(context, transport);
         this.leaderSessions = new LeaderSessions(context, transport);
         this.followerSessions = new FollowerSessions(context, this::findLeader);
         this.positionReporter = new PositionReporter(context, controller, replicas.values());
         EventLoop loop = context.getLoop();
+        transport.registerService(
+                ForwardingMessages.getServiceName(index), loop, connection -> new ForwardingService(this, connection));
         for (SessionKind kind : SessionKind.values()) {
             transport.registerService(
                     kind.getServiceName(index),
@@ -148,7 +157,7 @@ final class ReplicaShard implements Shard {
         }
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
-            Replica replica = new Replica(state, proposals, leaderSessions, followerSessions, repairs);
+            Replica replica = new Replica(state, proposals, leaderSessions, followerSessions, repairs, forwarder);
             replicas.put(partitionId, replica);
             replicaListeners.forEach(listener -> listener.accept(replica));
         }
@@ -216,6 +225,12 @@ final class ReplicaShard implements Shard {
     @Override
     public Collection<? extends Partition> getPartitions() {
         return Collections.unmodifiableCollection(replicas.values());
+    }
+
+    @Override
+    public void redirectAppend(
+            PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
+        forwarder.redirectBatch(partitionId, source, index, length, callback);
     }
 
     @Override

@@ -1,0 +1,69 @@
+package io.runflat.replication.admission;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.Clock;
+import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.Shard;
+import io.runflat.replication.protocol.ForwardingMessages.Request;
+import io.runflat.replication.protocol.ForwardingMessages.Response;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+
+/** Appends the batches of one peer's {@link BatchForwarder}. Owned by the shard's event loop. */
+public final class ForwardingService implements ConnectionListener {
+    /** Answers before the peer gives up the connection. */
+    private static final int APPEND_TIMEOUT_MS = BatchForwarder.TIMEOUT_MS / 2;
+
+    private final Shard shard;
+    private final Clock clock;
+    private final Connection connection;
+    private final RefusalHistory refusals = new RefusalHistory();
+
+    public ForwardingService(Shard shard, Connection connection) {
+        this.shard = shard;
+        this.clock = shard.getLoop().getClock();
+        this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(ByteBuf message) {
+        Request request = Request.readFrom(message);
+        AppendCallback callback = new ForwardedAppend(request);
+        int index = message.readerIndex();
+        Partition partition = shard.findPartition(request.partitionId());
+        if (partition == null) {
+            shard.redirectAppend(request.partitionId(), message, index, message.readableBytes(), callback);
+        } else {
+            partition.append(message, index, message.readableBytes(), APPEND_TIMEOUT_MS, callback);
+        }
+    }
+
+    @Override
+    public void onClosed(CloseCause cause) {}
+
+    /** Completes when the batch is in the log. The retry waits for the commit. */
+    final class ForwardedAppend implements AppendCallback {
+        final Request request;
+        private long responseTimeMs = Long.MAX_VALUE;
+
+        ForwardedAppend(Request request) {
+            this.request = request;
+        }
+
+        @Override
+        public AppendOrigin getOrigin() {
+            return new AppendOrigin(refusals, clock.getMonotonicMs(), () -> responseTimeMs, false);
+        }
+
+        @Override
+        public void onAppendComplete(PartitionError error, long baseOffset) {
+            responseTimeMs = clock.getMonotonicMs();
+            Response response = new Response(request.requestId(), error == PartitionError.NONE);
+            connection.send(response.writeTo(connection.allocateMessage(Response.SIZE)));
+        }
+    }
+}
