@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchForwarder {
     /** Outlasts the leader's wait for its election. */
-    static final int TIMEOUT_MS = 2_000;
+    static final int TIMEOUT_MS = 800;
 
     private record Target(int brokerId, long brokerEpoch, int shardIndex) {}
 

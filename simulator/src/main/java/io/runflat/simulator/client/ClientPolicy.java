@@ -45,6 +45,15 @@ public enum ClientPolicy {
         return (short) version;
     }
 
+    public String getSoftwareName() {
+        return switch (this) {
+            case JAVA -> "apache-kafka-java";
+            case LIBRDKAFKA -> "librdkafka";
+            case FRANZ_GO -> "kgo";
+            case SARAMA -> "sarama";
+        };
+    }
+
     public int getDefaultProduceTimeoutMs() {
         return this == JAVA || this == LIBRDKAFKA ? 30_000 : 10_000;
     }
