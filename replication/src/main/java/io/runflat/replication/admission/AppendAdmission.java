@@ -148,13 +148,15 @@ public final class AppendAdmission {
         if (batch.isForwarded()) {
             awaitRetry(batch, baseOffset, logAppendTimeMs);
         }
-        int timeoutMs = (int) (batch.arrivalTimeMs + batch.timeoutMs - replica.getShard().getTimeMs());
+        int timeoutMs = (int)
+                (batch.arrivalTimeMs + batch.timeoutMs - replica.getShard().getTimeMs());
         if (leader == null || batch.isForwarded()) {
             batch.onAppendComplete(PartitionError.NONE, baseOffset);
         } else if (batch.isForwardable()) {
             leader.awaitCommit(
                     baseOffset,
-                    batch.recordCount, timeoutMs,
+                    batch.recordCount,
+                    timeoutMs,
                     (error, _) -> completeForwardable(batch, error, baseOffset, logAppendTimeMs));
         } else {
             leader.awaitCommit(baseOffset, batch.recordCount, timeoutMs, batch);

@@ -30,6 +30,7 @@ public enum ClientPolicy {
         boolean latest = this == JAVA || this == FRANZ_GO;
         int version = switch (key) {
             case PRODUCE -> latest ? 13 : this == LIBRDKAFKA ? 10 : 7;
+            case API_VERSIONS -> 3;
             case FETCH -> latest ? 18 : 16;
             case LIST_OFFSETS -> latest ? 10 : 7;
             case METADATA -> latest ? 13 : 12;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +56,7 @@ public final class KafkaClient {
     /** {@code maxWaitMs} is how long the broker may hold the request, and extends the timeout. */
     public <R extends ApiMessage> long sendRequest(
             int brokerId, ApiMessage request, int maxWaitMs, Class<R> responseType, Consumer<@Nullable R> callback) {
-        KafkaConnection connection = connections.computeIfAbsent(
-                brokerId, _ -> new KafkaConnection(cluster, brokerId, closed -> removeConnection(brokerId, closed)));
+        KafkaConnection connection = connections.computeIfAbsent(brokerId, this::openConnection);
         connection.sendRequest(
                 request,
                 policy.getVersion(ApiKeys.forId(request.apiKey())),
@@ -86,6 +86,19 @@ public final class KafkaClient {
     /** {@code listener} runs after each disconnect that makes this kind of client refresh its metadata. */
     void setDisconnectListener(Runnable listener) {
         disconnectListener = listener;
+    }
+
+    private KafkaConnection openConnection(int brokerId) {
+        KafkaConnection connection =
+                new KafkaConnection(cluster, brokerId, closed -> removeConnection(brokerId, closed));
+        connection.sendRequest(
+                new ApiVersionsRequestData()
+                        .setClientSoftwareName(policy.getSoftwareName())
+                        .setClientSoftwareVersion("1"),
+                policy.getVersion(ApiKeys.API_VERSIONS),
+                policy.getSocketTimeoutMs(requestTimeoutMs),
+                _ -> {});
+        return connection;
     }
 
     private void removeConnection(int brokerId, KafkaConnection connection) {
