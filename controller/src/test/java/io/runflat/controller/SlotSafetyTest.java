@@ -90,6 +90,17 @@ class SlotSafetyTest extends SubstituteFixture {
     }
 
     @Test
+    void controllerKeepsAnAdmittedSubstituteUntilTheLeaderReleasesIt() {
+        substituteThirdBroker();
+        cluster.crashBroker(4);
+        cluster.restartBroker(4);
+        changeIsr(List.of(1, 2), List.of());
+        cluster.restartBroker(3);
+        runForMs(RETURN_DELAY_MS);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, RETIRING));
+    }
+
+    @Test
     void keepsASubstituteWhileACompleteMemberIsDamaged() {
         substituteThirdBroker();
         cluster.restartBroker(3);

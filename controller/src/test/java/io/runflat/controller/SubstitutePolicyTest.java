@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.metadata.Substitute;
@@ -157,6 +158,15 @@ class SubstitutePolicyTest extends SubstituteFixture {
         cluster.restartBroker(3);
         runForMs(RETURN_DELAY_MS);
         assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, RETIRING));
+    }
+
+    @Test
+    void drainLeavesAReplicaToItsPermanentSubstitute() {
+        startCluster(5);
+        substituteThirdBroker();
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3)).hasSize(1);
+        runForMs(GRACE_PERIOD_MS + 500);
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3)).isEmpty();
     }
 
     @Test

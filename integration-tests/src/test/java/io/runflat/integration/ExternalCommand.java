@@ -75,6 +75,13 @@ final class ExternalCommand implements AutoCloseable {
         return this;
     }
 
+    ExternalCommand expectExit() {
+        assertThat(Waits.waitUntilExit(process, TIMEOUT))
+                .as("%s has exited", command)
+                .isTrue();
+        return this;
+    }
+
     OutputStream getInput() {
         return process.getOutputStream();
     }

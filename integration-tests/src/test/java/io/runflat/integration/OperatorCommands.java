@@ -1,17 +1,19 @@
 package io.runflat.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Runs {@code bin/runflat} as for a remote cluster, with a controller's properties as its configuration. */
 record OperatorCommands(Path directory, LocalCluster cluster) {
     JsonObject runCommand(int expectedExitCode, Object... arguments) throws IOException {
-        Path configFile = cluster.getNode(cluster.getControllerIds().getFirst()).getConfigFile();
-        return parseJson(runWithoutCluster(expectedExitCode, List.of(arguments), "--command-config", configFile));
+        return parseJson(runWithoutCluster(expectedExitCode, List.of(arguments), "--command-config", getConfigFile()));
     }
 
     String runWithoutCluster(int expectedExitCode, Object... arguments) throws IOException {
@@ -22,6 +24,33 @@ record OperatorCommands(Path directory, LocalCluster cluster) {
 
     JsonObject waitUntilHealthy() throws IOException {
         return runCommand(0, "cluster", "status", "--wait=60s");
+    }
+
+    /** Returns the first result of {@code cluster status} that meets {@code condition}, whatever the health. */
+    JsonObject waitForStatus(Predicate<JsonObject> condition) throws IOException {
+        long deadlineNanos = System.nanoTime() + JavaClients.TIMEOUT.toNanos();
+        while (true) {
+            try (var command = new ExternalCommand(
+                    directory,
+                    ExternalCommand.LAUNCHER,
+                    "cluster",
+                    "status",
+                    "--json",
+                    "--command-config",
+                    getConfigFile())) {
+                JsonObject status = parseJson(command.expectExit().readOutput());
+                if (!status.has("error") && condition.test(status)) {
+                    return status;
+                }
+                assertThat(deadlineNanos - System.nanoTime())
+                        .as("time left; the status is %s", status)
+                        .isPositive();
+            }
+        }
+    }
+
+    private Path getConfigFile() {
+        return cluster.getNode(cluster.getControllerIds().getFirst()).getConfigFile();
     }
 
     static JsonObject parseJson(String text) {

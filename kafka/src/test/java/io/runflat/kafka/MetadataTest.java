@@ -2,11 +2,15 @@ package io.runflat.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicInfo;
+import java.util.Collections;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -77,6 +81,43 @@ class MetadataTest {
         assertThat(partitions.get(0).isrNodes()).containsExactly(1, 2);
         assertThat(partitions.get(0).replicaNodes()).containsExactly(1, 2, 3);
         assertThat(partitions.get(1).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    }
+
+    @Test
+    void hidesSubstitutesAndIncompleteIsrMembers() {
+        topic.partitions().set(0, createSubstitutedPartition(List.of(3)));
+        topic.partitions().set(1, createSubstitutedPartition(List.of(1, 3)));
+
+        var response = client.callApi(new MetadataRequestData().setTopics(null), 13, MetadataResponseData.class);
+
+        assertThat(response.topics().find("events").partitions())
+                .allSatisfy(partition -> {
+                    assertThat(partition.leaderId()).isEqualTo(3);
+                    assertThat(partition.replicaNodes()).containsExactly(1, 2);
+                })
+                .extracting(MetadataResponsePartition::isrNodes)
+                .containsExactly(List.of(1), List.of(3));
+    }
+
+    /** Broker 3 leads as the substitute of broker 2. */
+    private static PartitionInfo createSubstitutedPartition(List<Integer> incompleteReplicas) {
+        List<Substitute> substitutes = List.of(new Substitute(3, 2, Substitute.Role.TEMPORARY));
+        return new PartitionInfo(
+                List.of(1, 2, 3),
+                Collections.nCopies(3, DirectoryId.NONE),
+                List.of(),
+                List.of(1, 3),
+                3,
+                0,
+                0,
+                2,
+                2,
+                -1,
+                false,
+                -1,
+                List.of(),
+                substitutes,
+                incompleteReplicas);
     }
 
     @Test

@@ -39,6 +39,32 @@ public enum ScenarioPreset {
     COLD_STALL(
             40, "--fault=cold-cache,node=1,at=2s", "--fault=stall-all,node=1,at=5s,for=8s,label=stall after eviction"),
     POWER_LOSS(30, "--fault=power-loss,node=all,at=5s,for=1s"),
+    STALL_PEER_DOWN(
+            55,
+            "--fault=kill,node=3,at=2s,for=28s,label=peer down",
+            "--fault=stall,node=2,at=5s,for=2s,label=stall 3 s after a crash",
+            "--fault=stall,node=4,at=14s,for=2s,every=9s,count=2,label=stall with a peer down"),
+    STALL_PEER_FAILED(
+            40,
+            "--fault=io-error,node=3,at=2s,for=13s,label=peer failed",
+            "--fault=stall,node=2,at=5s,for=2s,label=stall 3 s after a disk failure"),
+    STALL_REBUILD(
+            90,
+            "--backlog=8GiB",
+            "--fault=wipe,node=3,at=2s,for=3s",
+            "--fault=stall,node=2,at=10s,for=2s,label=stall 5 s after an empty start",
+            "--fault=stall,node=1,at=19s,for=2s,every=9s,count=2,label=stall during a rebuild"),
+    STALL_ROLLING_RESTART(
+            80,
+            "--fault=stop,node=2,at=2s,for=3s,label=restart",
+            "--fault=stop,node=3,at=26s,for=3s,label=restart",
+            "--fault=stop,node=4,at=50s,for=3s,label=restart",
+            "--fault=stall,node=1,at=2s,for=2s,every=24s,count=3,label=stall at a graceful stop",
+            "--fault=stall,node=1,at=10s,for=2s,every=24s,count=3,label=stall at the return"),
+    SECOND_CRASH(
+            55,
+            "--fault=kill,node=3,at=2s,for=23s,label=first crash",
+            "--fault=kill,node=4,at=12s,for=13s,label=second crash"),
     REPLAY(30, createReplay("1MiB")),
     REPLAY_64K(30, createReplay("64KiB")),
     REPLAY_4K(30, createReplay("4KiB"));

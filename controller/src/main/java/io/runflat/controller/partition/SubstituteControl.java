@@ -12,9 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies the {@link SubstitutePolicy} when a broker's condition changes, and periodically while it has work. */
 final class SubstituteControl {
+    private static final Logger LOG = LoggerFactory.getLogger(SubstituteControl.class);
     private static final long PASS_INTERVAL_MS = 250;
 
     private final SubstituteConfig config;
@@ -23,6 +26,7 @@ final class SubstituteControl {
     private final BiConsumer<PartitionId, PartitionChange> changeWriter;
     private final ReplicaOutages outages;
     private boolean mayHaveSubstitutes = true;
+    private Set<Integer> replacedBrokerIds = Set.of();
     private long passAgeMs;
 
     SubstituteControl(
@@ -49,14 +53,30 @@ final class SubstituteControl {
         passAgeMs = 0;
         Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
         mayHaveSubstitutes = !partitions.isEmpty();
-        if (mayHaveSubstitutes) {
-            SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, leadership, partitions.values());
-            partitions.forEach((partitionId, partition) -> {
-                PartitionChange change = new PartitionChange(partition);
-                policy.applyPolicy(change);
-                changeWriter.accept(partitionId, change);
-            });
+        SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, leadership, partitions.values());
+        partitions.forEach((partitionId, partition) -> {
+            PartitionChange change = new PartitionChange(partition);
+            policy.applyPolicy(change);
+            changeWriter.accept(partitionId, change);
+        });
+        logReplacements(policy.getReplacedBrokerIds());
+    }
+
+    private void logReplacements(Set<Integer> currentIds) {
+        for (int brokerId : currentIds) {
+            if (!replacedBrokerIds.contains(brokerId)) {
+                LOG.warn(
+                        "Replacing replicas of broker {}, which have been out of service for substitute.grace.period.ms={}",
+                        brokerId,
+                        config.gracePeriodMs());
+            }
         }
+        for (int brokerId : replacedBrokerIds) {
+            if (!currentIds.contains(brokerId)) {
+                LOG.info("No replica of broker {} is being replaced any more", brokerId);
+            }
+        }
+        replacedBrokerIds = currentIds;
     }
 
     private Map<PartitionId, PartitionInfo> collectAffectedPartitions() {

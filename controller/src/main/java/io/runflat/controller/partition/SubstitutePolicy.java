@@ -91,6 +91,11 @@ final class SubstitutePolicy {
                         && partition.getSlotMembers(partition.getSlot(brokerId)).size() > 1);
     }
 
+    /** Returns the brokers that have had a permanent substitute during this pass. */
+    Set<Integer> getReplacedBrokerIds() {
+        return replacedBrokerIds;
+    }
+
     void applyPolicy(PartitionChange change) {
         for (int slot : change.getPrevious().getAssignedReplicas()) {
             updatePermanentSubstitute(change, slot);
@@ -110,12 +115,8 @@ final class SubstitutePolicy {
         if (isPastGracePeriod(partition, slot)
                 && canAddSubstitute(change, slot)
                 && (replacedBrokerIds.contains(slot) || replacedBrokerIds.size() < brokerLimit)
-                && addSubstitute(change, slot, Role.PERMANENT)
-                && replacedBrokerIds.add(slot)) {
-            LOG.warn(
-                    "Replicas of broker {} have been out of service for {} ms; other brokers replace them permanently",
-                    slot,
-                    config.gracePeriodMs());
+                && addSubstitute(change, slot, Role.PERMANENT)) {
+            replacedBrokerIds.add(slot);
         }
     }
 
@@ -125,12 +126,12 @@ final class SubstitutePolicy {
         ReplicaCondition condition = getCondition(partition, permanent.brokerId());
         boolean hasOriginalData = partition.isComplete(slot)
                 && ReplicaCondition.hasDirectory(state.getBroker(slot), partition.getDirectoryId(slot));
-        return (hasOriginalData && hasRecovered(partition, slot))
+        return (hasOriginalData && hasRecovered(partition, slot) && !isCordoned(slot))
                 || partition.getRemovingReplicas().contains(slot)
                 || isPastGracePeriod(partition, permanent.brokerId())
                 || condition == ReplicaCondition.FULL
                 || (condition.needsSubstitute() && !wasAdmitted(partition, permanent.brokerId()))
-                || state.getBrokerOverrides().isCordoned(permanent.brokerId());
+                || isCordoned(permanent.brokerId());
     }
 
     private void updateTemporarySubstitute(PartitionChange change, int slot) {
@@ -139,7 +140,7 @@ final class SubstitutePolicy {
         Substitute temporary = partition.findSlotSubstitute(slot, Role.TEMPORARY);
         if (temporary != null) {
             boolean isUsable = getCondition(partition, temporary.brokerId()) == ReplicaCondition.HEALTHY
-                    && !state.getBrokerOverrides().isCordoned(temporary.brokerId());
+                    && !isCordoned(temporary.brokerId());
             if (isUsable && !isReturnDue(partition, ownerId)) {
                 return;
             }
@@ -211,6 +212,10 @@ final class SubstitutePolicy {
     private boolean isPastGracePeriod(PartitionInfo partition, int brokerId) {
         Outage outage = findOutage(partition, brokerId);
         return outage != null && outage.isPastGracePeriod() && isAffected(partition, brokerId);
+    }
+
+    private boolean isCordoned(int brokerId) {
+        return state.getBrokerOverrides().isCordoned(brokerId);
     }
 
     private static boolean wasAdmitted(PartitionInfo partition, int brokerId) {

@@ -106,9 +106,11 @@ public final class ReassignmentPlanner {
         });
     }
 
-    /** Returns the replicas that the partition has once any reassignment in progress is complete. */
+    /** Returns the replicas that the partition has once any reassignment or permanent replacement is complete. */
     public static List<Integer> getFinalReplicas(PartitionInfo partition) {
-        return partition.targetReplicas().isEmpty() ? partition.getAssignedReplicas() : partition.targetReplicas();
+        List<Integer> slots =
+                partition.targetReplicas().isEmpty() ? partition.getAssignedReplicas() : partition.targetReplicas();
+        return slots.stream().map(partition::getSlotOwner).toList();
     }
 
     /**

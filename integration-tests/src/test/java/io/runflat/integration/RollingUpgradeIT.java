@@ -1,0 +1,193 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.bench.fault.Scenario;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
+import io.runflat.local.cluster.RunflatLauncher;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.workload.load.ClientOptions;
+import io.runflat.workload.load.ClusterControl;
+import io.runflat.workload.load.HistoryVerifier;
+import io.runflat.workload.load.LoadRun;
+import io.runflat.workload.report.ReportPrinter;
+import io.runflat.workload.report.RunReport;
+import io.runflat.workload.report.Verdict;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upgrades a cluster of the previous release, whose {@code bin/runflat} the system property names, under checked load. */
+@Timeout(900)
+@EnabledIfSystemProperty(named = RollingUpgradeIT.PREVIOUS_LAUNCHER_PROPERTY, matches = ".+")
+class RollingUpgradeIT {
+    static final String PREVIOUS_LAUNCHER_PROPERTY = "runflat.previous.launcher";
+
+    private interface Procedure {
+        void run() throws IOException;
+    }
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final RunflatLauncher previous =
+            new RunflatLauncher(Path.of(System.getProperty(PREVIOUS_LAUNCHER_PROPERTY)));
+    private final RunflatLauncher current = RunflatLauncher.findLauncher();
+    private final List<Path> historyFiles = new ArrayList<>();
+    private ClusterOptions options;
+    private LocalCluster cluster;
+    private OperatorCommands commands;
+
+    @BeforeEach
+    void startPreviousRelease() {
+        options = TestCluster.createOptions(directory, 4, 3)
+                .setProperty(Node::isBroker, "offsets.topic.num.partitions", "6")
+                .setLauncher(previous);
+        cluster = LocalCluster.startCluster(options);
+        commands = new OperatorCommands(directory, cluster);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void upgradesControllersFirstAndThenRefusesThePreviousRelease() throws IOException {
+        runUnderLoad(() -> {
+            restartNodes(cluster.getControllerIds(), current);
+            restartNodes(List.of(1, 2, 3), current);
+            assertClusterVersion(ClusterVersion.INITIAL);
+            restartNodes(List.of(4), current);
+            assertClusterVersion(ClusterVersion.LATEST);
+            replaceDisk(1, current);
+        });
+
+        restartClusterAndReadBack();
+
+        commands.waitUntilHealthy();
+        int controllerId = cluster.getControllerIds().getLast();
+        cluster.killNodes(List.of(4, controllerId));
+        cluster.wipeDisk(4);
+        options.setLauncher(previous);
+        for (int nodeId : List.of(4, controllerId)) {
+            cluster.launchNode(nodeId);
+            Waits.waitUntil(JavaClients.TIMEOUT, () -> cluster.readLog(nodeId).contains("upgrade this node"));
+            assertThat(cluster.readLog(nodeId)).contains("format version 2", "upgrade this node");
+        }
+        assertThat(cluster.isServing(4)).isFalse();
+        cluster.killNodes(List.of(4, controllerId));
+        options.setLauncher(current);
+        cluster.startAllNodes();
+        commands.waitUntilHealthy();
+    }
+
+    @Test
+    void upgradesBrokersFirstAndRollsBackBeforeTheVersionRises() throws IOException {
+        List<Integer> controllerIds = cluster.getControllerIds();
+        runUnderLoad(() -> {
+            restartNodes(List.of(1, 2), current);
+            restartNodes(controllerIds.subList(0, 2), current);
+            replaceDisk(2, current);
+            replaceDisk(1, previous);
+            restartNodes(controllerIds.subList(0, 1), previous);
+            restartNodes(List.of(1, 3, 4), current);
+            assertClusterVersion(ClusterVersion.INITIAL);
+            restartNodes(List.of(controllerIds.getFirst(), controllerIds.getLast()), current);
+            assertClusterVersion(ClusterVersion.LATEST);
+        });
+        restartClusterAndReadBack();
+    }
+
+    /** Repeats runs of the load until {@code procedure} has ended. Each run has its own topic. */
+    private void runUnderLoad(Procedure procedure) throws IOException {
+        runLoad("5s");
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
+            while (!hasEnded.get()) {
+                runLoad("60s");
+            }
+        });
+        try {
+            procedure.run();
+        } finally {
+            hasEnded.set(true);
+        }
+        load.join();
+    }
+
+    private void runLoad(String duration) {
+        Path historyFile = directory.resolve("history-" + historyFiles.size());
+        historyFiles.add(historyFile);
+        Scenario scenario = Scenario.parseArguments(
+                "--rate=1000",
+                "--partitions=12",
+                "--producers=2",
+                "--warm-up=1s",
+                "--duration=" + duration,
+                "--replay-at=2s",
+                "--history=" + historyFile);
+        StringWriter output = new StringWriter();
+        ReportPrinter printer = new ReportPrinter(new PrintWriter(output));
+        RunReport report = new LoadRun(
+                        scenario.getLoad(), cluster.getBootstrapServers(), ClusterControl.REMOTE, printer)
+                .runLoad();
+        printer.printReport(report);
+        assertThat(report.verdict().hasPassed()).as("%s", output).isTrue();
+        assertThat(report.traffic().failedCount()).as("%s", output).isZero();
+    }
+
+    /** Follows the procedure of docs/operations.md. */
+    private void restartNodes(List<Integer> nodeIds, RunflatLauncher launcher) throws IOException {
+        options.setLauncher(launcher);
+        for (int nodeId : nodeIds) {
+            if (cluster.getNode(nodeId).isBroker()) {
+                commands.runCommand(0, "broker", "check-restart", nodeId, "--wait=60s");
+            }
+            assertThat(cluster.stopNode(nodeId))
+                    .as("node %d stops at SIGTERM", nodeId)
+                    .isTrue();
+            cluster.startNode(nodeId);
+            commands.waitUntilHealthy();
+        }
+    }
+
+    private void replaceDisk(int brokerId, RunflatLauncher launcher) throws IOException {
+        options.setLauncher(launcher);
+        cluster.killNode(brokerId);
+        cluster.wipeDisk(brokerId);
+        cluster.startNode(brokerId);
+        commands.waitUntilHealthy();
+    }
+
+    private void assertClusterVersion(int expectedVersion) throws IOException {
+        commands.waitForStatus(status -> status.get("clusterVersion").getAsInt() == expectedVersion);
+    }
+
+    private void restartClusterAndReadBack() throws IOException {
+        cluster.killAllNodes();
+        cluster.startAllNodes();
+        for (Path historyFile : historyFiles) {
+            Verdict verdict =
+                    HistoryVerifier.verifyHistoryFile(historyFile, cluster.getBootstrapServers(), new ClientOptions());
+            assertThat(verdict.hasPassed()).as("%s", verdict).isTrue();
+            assertThat(verdict.readBackCount()).isPositive();
+        }
+        TestCluster.assertNoNodeHasCrashed(cluster);
+    }
+}
