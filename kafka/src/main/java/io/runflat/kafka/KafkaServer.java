@@ -52,7 +52,7 @@ public final class KafkaServer implements AutoCloseable {
 
     private final Shards shards;
     private final List<ConnectionPacer> pacers;
-    private final ApiRegistry registry = new ApiRegistry();
+    private final ApiRegistry registry;
     private final RequestMetrics metrics = new RequestMetrics();
     private final ConnectionLimits limits;
     private final ClientSecurity security;
@@ -87,6 +87,7 @@ public final class KafkaServer implements AutoCloseable {
             ClientMemory memory) {
         Decompressors.loadCodecs();
         this.shards = shards;
+        this.registry = new ApiRegistry(shards::isIsolated);
         this.pacers = shards.getShards().stream()
                 .map(shard -> new ConnectionPacer(shard.getLoop()))
                 .toList();
@@ -152,11 +153,6 @@ public final class KafkaServer implements AutoCloseable {
 
     public ClientMemory getMemory() {
         return limits.memory();
-    }
-
-    /** Closes the current connections, without waiting. Their clients refresh their metadata, and may connect again. */
-    public void closeConnections() {
-        channels.forEach(Channel::close);
     }
 
     /** Closes all current and future connections, without waiting. */

@@ -11,6 +11,11 @@ public interface Shards {
     /** The latest image. Every shard applies it before any task that is submitted after this call. */
     ClusterImage getImage();
 
+    /** Returns whether the broker is cut off from a cluster that has continued without it, so that its image is outdated. */
+    default boolean isIsolated() {
+        return false;
+    }
+
     default Shard getShard(PartitionId partitionId) {
         List<? extends Shard> shards = getShards();
         return shards.get(partitionId.getShardIndex(shards.size()));

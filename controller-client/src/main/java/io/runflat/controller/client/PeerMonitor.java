@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +47,7 @@ public final class PeerMonitor {
     private final Map<Integer, PeerLink> links = new ConcurrentSkipListMap<>();
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
     private final List<SchedulingMonitor> schedulingMonitors = new CopyOnWriteArrayList<>();
-    private final List<Runnable> isolationListeners = new CopyOnWriteArrayList<>();
+    private volatile Consumer<Boolean> isolationListener = _ -> {};
     private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
@@ -83,9 +84,9 @@ public final class PeerMonitor {
         return isolated;
     }
 
-    /** {@code listener} runs on the control loop each time that the broker becomes isolated. */
-    public void addIsolationListener(Runnable listener) {
-        isolationListeners.add(listener);
+    /** {@code listener} gets each change of {@link #isIsolated}, on the control loop. */
+    public void setIsolationListener(Consumer<Boolean> listener) {
+        isolationListener = listener;
     }
 
     public HealthReport createReport() {
@@ -179,12 +180,15 @@ public final class PeerMonitor {
             return;
         }
         isolated = reason != null;
+        isolationListener.accept(isolated);
         if (isolated) {
             CodeProbes.recordHit("controller.broker_isolated");
-            LOG.warn("Broker {} refuses clients: it has no lease from a controller, and {}", brokerId, reason);
-            isolationListeners.forEach(Runnable::run);
+            LOG.warn(
+                    "Broker {} sends its clients to other brokers: it has no lease from a controller, and {}",
+                    brokerId,
+                    reason);
         } else {
-            LOG.info("Broker {} accepts clients again", brokerId);
+            LOG.info("Broker {} serves clients again", brokerId);
         }
     }
 

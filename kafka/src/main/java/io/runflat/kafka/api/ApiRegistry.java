@@ -2,11 +2,15 @@ package io.runflat.kafka.api;
 
 import static io.runflat.common.Checks.checkState;
 
+import io.runflat.common.CodeProbes;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,20 @@ public final class ApiRegistry {
         }
     }
 
+    /**
+     * A leader confirms its leadership for these itself, and refuses with an error that makes every client refresh its
+     * metadata at once. After a closed connection, franz-go would only retry on the same broker.
+     */
+    private static final Set<ApiKeys> LEADER_APIS =
+            EnumSet.of(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS, ApiKeys.OFFSET_FOR_LEADER_EPOCH);
+
     private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
+    private final BooleanSupplier isIsolated;
+
+    /** While {@code isIsolated} is true, a request that the broker would answer from its own metadata closes its connection. */
+    public ApiRegistry(BooleanSupplier isIsolated) {
+        this.isIsolated = isIsolated;
+    }
 
     /** {@code requestType} is the generated class of {@code key}, such as {@code JoinGroupRequestData}. */
     public <Q extends ApiMessage> void registerApi(
@@ -42,12 +59,17 @@ public final class ApiRegistry {
                 minVersion,
                 maxVersion);
         ApiHandler<Q> guardedHandler = rule.guardHandler(handler);
-        Api api = new Api(
-                key,
-                (short) minVersion,
-                (short) maxVersion,
-                !(rule instanceof AccessRule.BeforeAuthentication),
-                (request, context) -> guardedHandler.handleRequest(requestType.cast(request), context));
+        boolean requiresAuthentication = !(rule instanceof AccessRule.BeforeAuthentication);
+        boolean needsCurrentMetadata = requiresAuthentication && !LEADER_APIS.contains(key);
+        Api api = new Api(key, (short) minVersion, (short) maxVersion, requiresAuthentication, (request, context) -> {
+            if (needsCurrentMetadata && isIsolated.getAsBoolean()) {
+                CodeProbes.recordHit("kafka.request_refused_while_isolated");
+                context.closeConnection(
+                        "this broker is cut off from the controllers, so another one must answer " + key.name);
+            } else {
+                guardedHandler.handleRequest(requestType.cast(request), context);
+            }
+        });
         checkState(apis.putIfAbsent(key, api) == null, "API registered twice", key);
     }
 

@@ -20,7 +20,7 @@ import org.apache.kafka.common.protocol.MessageUtil;
 final class WireClient {
     private final GroupCluster cluster;
     private final int brokerId;
-    private final ApiRegistry registry = new ApiRegistry();
+    private final ApiRegistry registry = new ApiRegistry(() -> false);
 
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;

@@ -22,6 +22,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
     private final List<ReplicaShard> shards;
     private final List<ShardContext> contexts;
     private volatile ClusterImage image = ClusterImage.EMPTY;
+    private volatile boolean isolated;
 
     /** @param directoryMissing whether an entry of {@code log.dirs} could not be opened and is not in {@code directories} */
     public ReplicaManager(
@@ -73,6 +74,15 @@ public final class ReplicaManager implements Shards, MetadataListener {
 
     public void setDelayListener(FollowerDelayListener listener) {
         contexts.forEach(context -> context.setDelayListener(listener));
+    }
+
+    public void setIsolated(boolean newIsolated) {
+        isolated = newIsolated;
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return isolated;
     }
 
     /** Ends every read lease permanently. Thread-safe. */

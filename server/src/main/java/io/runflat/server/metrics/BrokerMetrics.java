@@ -33,7 +33,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
             return Optional.of("the broker is fenced");
         }
         if (node.getLifecycle().getPeerMonitor().isIsolated()) {
-            return Optional.of("the broker is cut off from the controllers and refuses clients");
+            return Optional.of("the broker is cut off from the controllers and sends its clients elsewhere");
         }
         boolean haveAllFailed =
                 node.getDirectories().stream().allMatch(directory -> directory.getHealth() == DirectoryHealth.FAILED);

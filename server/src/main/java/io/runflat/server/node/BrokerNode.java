@@ -51,6 +51,7 @@ public final class BrokerNode {
                 controllerChannel,
                 lifecycle.getClusterClock(),
                 random);
+        lifecycle.getPeerMonitor().setIsolationListener(replicaManager::setIsolated);
         replicaManager.setDelayListener(lifecycle.getPeerMonitor()::addReplicationDelay);
         environment.shardLoops().forEach(lifecycle.getPeerMonitor()::monitorLoop);
         for (DataDirectory directory : directories) {
@@ -90,17 +91,6 @@ public final class BrokerNode {
         lifecycle.close();
         return CompletableFuture.allOf(
                 directories.stream().map(DataDirectory::close).toArray(CompletableFuture[]::new));
-    }
-
-    /** Before its first metadata the broker would report an empty cluster, and while it is isolated, an outdated one. */
-    public boolean isAcceptingClients() {
-        return !replicaManager.getImage().brokers().isEmpty()
-                && !lifecycle.getPeerMonitor().isIsolated();
-    }
-
-    /** Runs {@code listener} on the control loop whenever the broker stops accepting clients. */
-    public void addIsolationListener(Runnable listener) {
-        lifecycle.getPeerMonitor().addIsolationListener(listener);
     }
 
     public List<DataDirectory> getDirectories() {

@@ -61,7 +61,6 @@ final class BrokerProcess extends NodeProcess {
                 node.getDirectories(),
                 List.of(new GroupApis(node.getGroupCoordinators(), node.getShards())),
                 new KafkaEnvironment(Runtime.getRuntime().maxMemory(), ThreadEventLoop::start, new SecureRandom()));
-        node.addIsolationListener(kafkaServer::closeConnections);
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", PooledByteBufAllocator.DEFAULT);
@@ -145,9 +144,10 @@ final class BrokerProcess extends NodeProcess {
         return new BrokerEnvironment.Disk(path, config.createStorageConfig(volumeBytes), createFileSystem(path), loops);
     }
 
+    /** Before its first metadata the broker would report an empty cluster, so clients must try another one. */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void acceptClient(Components started, Channel channel, String listenerName) {
-        if (!started.node().isAcceptingClients()) {
+        if (started.node().getShards().getImage().brokers().isEmpty()) {
             channel.close();
             return;
         }

@@ -46,7 +46,6 @@ final class SimulatedListener {
                         HEAP_BYTES,
                         _ -> workerLoop,
                         broker.cluster.getScheduler().createRandom()));
-        node.addIsolationListener(server::closeConnections);
         for (int index = 0; index < broker.cluster.getConfig().maxShardCount(); index++) {
             Shard shard = shards.get(index % shards.size());
             transport.registerService(
@@ -77,12 +76,12 @@ final class SimulatedListener {
                 SecurityConfig.DISABLED);
     }
 
-    /** Like the production listener, closes connections while the broker accepts no clients. */
+    /** Like the production listener, closes connections until the broker has its first metadata. */
     private ConnectionListener acceptConnection(Connection connection, Shard shard) {
         SimulatedChannel channel = new SimulatedChannel(
                 broker.cluster.allocateConnectionId(), connection, shard.getLoop(), loops, broker.random);
         channel.config().setAllocator(broker.getProcess().getAllocator());
-        if (!node.isAcceptingClients()) {
+        if (node.getShards().getImage().brokers().isEmpty()) {
             var _ = channel.close();
         } else {
             server.acceptChannel(channel, NAME, shard.getIndex());
