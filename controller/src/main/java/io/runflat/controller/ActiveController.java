@@ -262,7 +262,10 @@ final class ActiveController {
         if (!EpochChecks.isCurrentIncarnation(state, request.brokerId(), request.brokerEpoch())) {
             return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
         }
-        long firstProducerId = state.getNextProducerId();
+        long minProducerId = AllocateProducerIdsRequest.MIN_PRODUCER_ID;
+        long firstProducerId = state.getNextProducerId() < minProducerId
+                ? random.nextLong(minProducerId, 2 * minProducerId)
+                : state.getNextProducerId();
         writer.writeRecord(new MetadataRecord.NextProducerId(firstProducerId + PRODUCER_ID_BLOCK_SIZE));
         return new AllocateProducerIdsRequest.Response(ControllerError.NONE, firstProducerId, PRODUCER_ID_BLOCK_SIZE);
     }

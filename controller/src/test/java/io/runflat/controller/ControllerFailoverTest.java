@@ -122,6 +122,12 @@ class ControllerFailoverTest {
     }
 
     @Test
+    void producerIdsStartAtARandomValueAboveThoseOfKafka() {
+        assertThat(allocateProducerIds())
+                .isStrictlyBetween(AllocateProducerIdsRequest.MIN_PRODUCER_ID, Long.MAX_VALUE / 2);
+    }
+
+    @Test
     void batchesRequestsThatArriveWhileTwoEntriesAreUncommitted() {
         cluster.log.setCommitsStalled(true);
         int entryCount = cluster.log.committed.size();

@@ -1,5 +1,6 @@
 package io.runflat.kafka;
 
+import static io.runflat.controller.protocol.AllocateProducerIdsRequest.MIN_PRODUCER_ID;
 import static io.runflat.kafka.TestBatches.ATTRIBUTES_INDEX;
 import static io.runflat.kafka.TestBatches.LAST_OFFSET_DELTA_INDEX;
 import static io.runflat.kafka.TestBatches.MAX_TIMESTAMP_INDEX;
@@ -368,13 +369,26 @@ class ProduceTest {
         broker.controllerAvailable = false;
 
         assertThat(IntStream.range(0, 2 * TestBroker.PRODUCER_ID_BLOCK_SIZE)
-                        .mapToObj(_ -> initProducerId(null).producerId()))
+                        .mapToObj(_ -> initProducerId(null).producerId() - MIN_PRODUCER_ID))
                 .containsExactly(0L, 1L, 2L, 100L, 101L, 102L);
         assertThat(initProducerId(null).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
 
         broker.controllerAvailable = true;
         broker.scheduler.runForMs(3000);
-        assertThat(initProducerId(null).producerId()).isGreaterThan(102);
+        assertThat(initProducerId(null).producerId()).isGreaterThan(MIN_PRODUCER_ID + 102);
+    }
+
+    @Test
+    void assignsNoProducerIdOfABlockFromBeforeTheUpgrade() {
+        broker.scheduler.runForMs(10);
+        broker.nextProducerId = 0;
+        IntStream.range(0, TestBroker.PRODUCER_ID_BLOCK_SIZE).forEach(_ -> initProducerId(null));
+        broker.nextProducerId = MIN_PRODUCER_ID + 1_000;
+
+        assertThat(IntStream.range(0, 3 * TestBroker.PRODUCER_ID_BLOCK_SIZE)
+                        .mapToObj(_ -> initProducerId(null).producerId()))
+                .doesNotHaveDuplicates()
+                .allMatch(producerId -> producerId >= MIN_PRODUCER_ID);
     }
 
     @Test

@@ -74,7 +74,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     private final NavigableMap<String, TopicInfo> topicsByName = new TreeMap<>();
     private final Map<PartitionId, FakePartition> partitions = new TreeMap<>();
     private final List<EmbeddedChannel> channels = new ArrayList<>();
-    private long nextProducerId;
+    long nextProducerId = AllocateProducerIdsRequest.MIN_PRODUCER_ID;
 
     SecurityImage securityImage = SecurityImage.EMPTY;
 

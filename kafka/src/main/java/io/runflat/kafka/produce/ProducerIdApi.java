@@ -10,6 +10,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayDeque;
@@ -90,6 +91,7 @@ public final class ProducerIdApi implements ApiFamily {
 
     /** Serves in arrival order, so a burst of requests waits only for the commits of the blocks that it needs. */
     private void serveWaitingRequests() {
+        discardBlocksFromBeforeUpgrade();
         long nowMs = loop.getClock().getMonotonicMs();
         while (!waitingRequests.isEmpty()
                 && (!blocks.isEmpty() || waitingRequests.element().deadlineMs() <= nowMs)) {
@@ -101,6 +103,14 @@ public final class ProducerIdApi implements ApiFamily {
                 timeoutScheduled = false;
                 serveWaitingRequests();
             });
+        }
+    }
+
+    private void discardBlocksFromBeforeUpgrade() {
+        if (shards.getImage().clusterVersion() > ClusterVersion.INITIAL
+                && blocks.removeIf(block -> block.firstProducerId() < AllocateProducerIdsRequest.MIN_PRODUCER_ID)) {
+            usedIdCount = 0;
+            allocateBlock();
         }
     }
 
