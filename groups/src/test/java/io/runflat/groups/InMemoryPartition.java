@@ -191,4 +191,14 @@ public abstract class InMemoryPartition implements Partition {
             assertThat(SimulatedEventLoop.getCurrent()).isSameAs(loop);
         }
     }
+
+    @Override
+    public boolean canServeFollowerReads(String clientRack) {
+        return false;
+    }
+
+    @Override
+    public boolean delegateReads(int brokerId) {
+        return false;
+    }
 }

@@ -41,6 +41,18 @@ public interface Partition {
      */
     boolean isMarkerCommitted();
 
+    /**
+     * Returns whether this replica is in {@code clientRack} and is a complete ISR member with a stream from its leader and a lease from the controller,
+     * so that clients may read what it knows to be committed.
+     */
+    boolean canServeFollowerReads(String clientRack);
+
+    /**
+     * On the leader, returns whether the follower on {@code brokerId} can serve reads. If so, it gets each high watermark
+     * at once for the rest of this leader epoch.
+     */
+    boolean delegateReads(int brokerId);
+
     /** Returns whether the replica was removed from this broker. A closed replica serves nothing. */
     boolean isClosed();
 

@@ -59,8 +59,9 @@ final class ConnectionFetcher {
             request.sendResponse(new FetchResponseData().setErrorCode(error.code()));
             return;
         }
-        FetchSession current =
-                session == null ? new FetchSession(shards, connection.getWorkers(), sessionMemory) : session;
+        FetchSession current = session == null
+                ? new FetchSession(shards, connection.getWorkers(), sessionMemory, request.getListenerName())
+                : session;
         session = current;
         ClusterImage image = connection.getShard().getImage();
         if (current.countAffectedPartitions(data, incremental) <= FetchOperation.MAX_INLINE_PARTITION_COUNT) {

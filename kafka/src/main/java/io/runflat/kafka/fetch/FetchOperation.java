@@ -4,6 +4,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class FetchOperation {
         this.connection = connection;
         this.memory = memory;
         this.buffer = new RecordBuffer(connection.getChannel().alloc(), memory);
-        this.partitionReader = new PartitionReader(buffer);
+        this.partitionReader = new PartitionReader(buffer, session.getRackRouter());
         this.maxBytes = Math.clamp(data.maxBytes(), 0, MAX_RESPONSE_BYTES);
         this.minBytes = Math.max(Math.min(data.minBytes(), maxBytes), 1);
         // Before the first pass, only unknown partitions have a result. An empty session has nothing to wait for.
@@ -97,10 +98,10 @@ final class FetchOperation {
     }
 
     /** Returns false if the partition has data but the byte limits admitted none of it. */
-    boolean readPartition(SessionPartition partition, @Nullable Partition replica) {
+    boolean readPartition(Shard shard, SessionPartition partition, @Nullable Partition replica) {
         partition.openResult(session.getVisitedPartitions());
         PartitionReader.Result result =
-                partitionReader.readPartition(partition, replica, maxBytes, allowsOversizedBatch());
+                partitionReader.readPartition(shard, partition, replica, maxBytes, allowsOversizedBatch());
         failed |= result == PartitionReader.Result.FAILED;
         limited |= result == PartitionReader.Result.LIMITED;
         diskReadPending |= result == PartitionReader.Result.PENDING;

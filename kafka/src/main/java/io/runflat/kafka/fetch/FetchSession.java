@@ -38,6 +38,7 @@ final class FetchSession {
 
     private final MemoryBudget memory;
     private final List<ShardReader> readers;
+    private final RackRouter rackRouter;
     private final Map<Key, SessionPartition> partitions = new LinkedHashMap<>();
     private final AtomicReference<@Nullable FetchOperation> parkedOperation = new AtomicReference<>();
 
@@ -53,8 +54,9 @@ final class FetchSession {
 
     private int firstShardIndex;
 
-    FetchSession(Shards shards, Workers workers, MemoryBudget memory) {
+    FetchSession(Shards shards, Workers workers, MemoryBudget memory, String listenerName) {
         this.memory = memory;
+        this.rackRouter = new RackRouter(listenerName);
         this.readers = shards.getShards().stream()
                 .map(shard -> new ShardReader(shard, workers.createShardFlow(shard.getIndex()), parkedOperation))
                 .toList();
@@ -62,6 +64,10 @@ final class FetchSession {
 
     List<ShardReader> getReaders() {
         return readers;
+    }
+
+    RackRouter getRackRouter() {
+        return rackRouter;
     }
 
     Collection<SessionPartition> getPartitions() {
@@ -106,6 +112,7 @@ final class FetchSession {
         boolean permissionsChanged = !latestPermissions.equals(permissions);
         permissions = latestPermissions;
         requestNumber++;
+        rackRouter.setClientRack(data.rackId());
         List<SessionPartition> previouslyVisited = visitedPartitions;
         visitedPartitions = new ArrayList<>(previouslyVisited.size());
         int requestedCount = 0;

@@ -6,7 +6,10 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.protocol.Partitions;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
+import io.runflat.replication.Shard;
 import io.runflat.storage.ReadStatus;
 import java.util.Objects;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -22,20 +25,26 @@ final class PartitionReader implements BatchSink {
         LIMITED,
         /** A disk read is in progress. */
         PENDING,
-        /** The client must act on an error or a divergence. */
+        /** The client must act on an error, a divergence or a preferred replica. */
         FAILED
     }
 
     private final RecordBuffer buffer;
+    private final RackRouter rackRouter;
     private @Nullable SessionPartition target;
 
-    PartitionReader(RecordBuffer buffer) {
+    PartitionReader(RecordBuffer buffer, RackRouter rackRouter) {
+        this.rackRouter = rackRouter;
         this.buffer = buffer;
     }
 
     /** Reads until the response has {@code responseLimitBytes}. With {@code allowsOversize}, its first batch may exceed all limits. */
     Result readPartition(
-            SessionPartition partition, @Nullable Partition replica, int responseLimitBytes, boolean allowsOversize) {
+            Shard shard,
+            SessionPartition partition,
+            @Nullable Partition replica,
+            int responseLimitBytes,
+            boolean allowsOversize) {
         if (partition.hasFailed()) {
             return Result.FAILED;
         }
@@ -44,6 +53,9 @@ final class PartitionReader implements BatchSink {
         }
         FetchPartition position = partition.getPosition();
         Errors error = Partitions.checkLeader(replica, position.currentLeaderEpoch());
+        if (error == Errors.NOT_LEADER_OR_FOLLOWER && replica.canServeFollowerReads(rackRouter.getClientRack())) {
+            return readAsFollower(partition, replica, responseLimitBytes, allowsOversize);
+        }
         if (error != Errors.NONE) {
             if (replica.isClosed() || !replica.isLeadershipExpected()) {
                 return failPartition(partition, error);
@@ -60,16 +72,20 @@ final class PartitionReader implements BatchSink {
         if (partition.getReadOffset() < replica.getLogStartOffset()) {
             return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
         }
-        if (partition.getRecordBytes() == 0) {
-            LogPosition epochEnd = Partitions.findEpochEnd(replica, position.lastFetchedEpoch());
-            if (epochEnd != null
-                    && (epochEnd.epoch() < position.lastFetchedEpoch() || epochEnd.offset() < position.fetchOffset())) {
-                partition.setDivergingEpoch(epochEnd.epoch(), epochEnd.offset());
-                return Result.FAILED;
-            }
+        LogPosition divergence = findDivergence(partition, replica);
+        if (divergence != null) {
+            partition.setDivergingEpoch(divergence.epoch(), divergence.offset());
+            return Result.FAILED;
         }
         if (markerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
             return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
+        }
+        int followerId =
+                partition.getRecordBytes() == 0 ? rackRouter.selectFollower(shard, replica) : PartitionInfo.NO_BROKER;
+        if (followerId != PartitionInfo.NO_BROKER) {
+            CodeProbes.recordHit("kafka.fetch_redirected");
+            partition.setPreferredReplica(followerId);
+            return Result.FAILED;
         }
         return readBatches(partition, replica, responseLimitBytes, allowsOversize);
     }
@@ -77,6 +93,34 @@ final class PartitionReader implements BatchSink {
     @Override
     public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
         buffer.addBatches(source, index, length, Objects.requireNonNull(target).extendRecords(endOffset));
+    }
+
+    /** Only the leader may reset or truncate a client's position, so every doubt sends the client there. */
+    private Result readAsFollower(
+            SessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
+        long offset = partition.getReadOffset();
+        if (offset < replica.getLogStartOffset()
+                || offset > replica.getLogEndOffset()
+                || findDivergence(partition, replica) != null) {
+            return failPartition(partition, Errors.NOT_LEADER_OR_FOLLOWER);
+        }
+        // The client can be ahead of the high watermark that this replica has learned.
+        partition.setOffsets(
+                offset <= replica.getHighWatermark() ? replica.getHighWatermark() : SessionPartition.UNKNOWN_OFFSET,
+                replica.getLogStartOffset());
+        return readBatches(partition, replica, responseLimitBytes, allowsOversize);
+    }
+
+    /** Returns where the log stops agreeing with what the client has read, or null if it does not. */
+    private static @Nullable LogPosition findDivergence(SessionPartition partition, Partition replica) {
+        FetchPartition position = partition.getPosition();
+        LogPosition epochEnd =
+                partition.getRecordBytes() == 0 ? Partitions.findEpochEnd(replica, position.lastFetchedEpoch()) : null;
+        return epochEnd != null
+                        && (epochEnd.epoch() < position.lastFetchedEpoch()
+                                || epochEnd.offset() < position.fetchOffset())
+                ? epochEnd
+                : null;
     }
 
     private Result readBatches(
@@ -94,6 +138,9 @@ final class PartitionReader implements BatchSink {
                     partition.getReadOffset(), Math.max(maxBytes, 0), allowsOversize && responseBytes == 0, this);
             if (status == ReadStatus.PENDING) {
                 return Result.PENDING;
+            }
+            if (status != ReadStatus.OK && replica.checkLeader(Partition.ANY_EPOCH) != PartitionError.NONE) {
+                return failPartition(partition, Errors.NOT_LEADER_OR_FOLLOWER);
             }
             if (status == ReadStatus.FAILED) {
                 return failPartition(partition, Errors.KAFKA_STORAGE_ERROR);

@@ -10,7 +10,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
-/** One partition of a session: the client's position and the result of the current request. Has the session's owner. */
+/** One partition of a session: the client's position and the result of the current request. Owned like its session. */
 final class SessionPartition {
     static final long UNKNOWN_OFFSET = -1;
 
@@ -23,7 +23,7 @@ final class SessionPartition {
     /** Set by the partition's shard when it first reads the partition. */
     private ShardReader.@Nullable Subscription subscription;
 
-    /** Whether the last read found a leader in {@code position}'s epoch and no error. */
+    /** Whether the last read found a serving replica in {@code position}'s epoch and no error. */
     private boolean verified;
 
     private long highWatermark = UNKNOWN_OFFSET;
@@ -142,11 +142,19 @@ final class SessionPartition {
         }
     }
 
-    /** Returns whether this request's result is an error or a divergence, which the client needs at once. */
+    void setPreferredReplica(int brokerId) {
+        verified = false;
+        if (result != null) {
+            result.setPreferredReadReplica(brokerId);
+        }
+    }
+
+    /** Returns whether this request's result is an error, a divergence or a preferred replica, which the client needs at once. */
     boolean hasFailed() {
         return result != null
                 && (result.errorCode() != Errors.NONE.code()
-                        || result.divergingEpoch().epoch() >= 0);
+                        || result.divergingEpoch().epoch() >= 0
+                        || result.preferredReadReplica() >= 0);
     }
 
     /** Ends the request for this partition. Returns null if nothing changed and {@code required} is false. */

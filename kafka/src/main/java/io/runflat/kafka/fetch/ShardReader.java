@@ -91,7 +91,7 @@ final class ShardReader {
             }
             Subscription subscription = readyQueue.remove();
             if (subscription.partition.isRemoved()
-                    || operation.readPartition(subscription.partition, subscription.attachReplica())) {
+                    || operation.readPartition(shard, subscription.partition, subscription.attachReplica())) {
                 subscription.queued = false;
             } else {
                 skipped.add(subscription);

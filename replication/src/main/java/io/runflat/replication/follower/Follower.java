@@ -71,6 +71,19 @@ public final class Follower {
         return shard.getTimeMs() < electionDeadlineMs;
     }
 
+    public boolean canServeReads(String clientRack) {
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        return broker != null
+                && !clientRack.isEmpty()
+                && clientRack.equals(broker.rack())
+                && stream != null
+                && intake.isInIsr()
+                && log.getEndEpoch() == leaderEpoch
+                && replica.getInfo().isComplete(shard.getBrokerId())
+                && shard.hasLease()
+                && !shard.areReadsStopped();
+    }
+
     boolean isStopped() {
         return stopped;
     }
@@ -228,6 +241,8 @@ public final class Follower {
     }
 
     private void subscribeLater() {
+        // Parked fetches must return to the leader.
+        replica.notifyListeners();
         subscribeTimeMs = shard.getTimeMs() + RESUBSCRIBE_DELAY_MS;
         subscribeTask.activate();
     }

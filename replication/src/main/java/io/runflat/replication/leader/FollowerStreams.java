@@ -91,6 +91,14 @@ final class FollowerStreams {
         }
     }
 
+    void sendHighWatermarkToReaders() {
+        for (int i = 0; i < streams.size(); i++) {
+            if (!streams.get(i).isClosed() && streams.get(i).servesReads()) {
+                streams.get(i).scheduleSend(0);
+            }
+        }
+    }
+
     private @Nullable OutboundStream findStream(ReplicaProgress follower) {
         for (int i = 0; i < streams.size(); i++) {
             OutboundStream stream = streams.get(i);

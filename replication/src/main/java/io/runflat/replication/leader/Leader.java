@@ -7,9 +7,12 @@ import io.runflat.common.Checks;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
@@ -75,6 +78,25 @@ public final class Leader {
     /** Returns whether the leader has a read lease, from the controller or from the ISR. */
     public boolean isConfirmed() {
         return !shard.areReadsStopped() && (shard.hasLease() || streams.isFollowedByIsr());
+    }
+
+    /** See {@link io.runflat.replication.Partition#delegateReads}. */
+    public boolean delegateReads(int brokerId) {
+        ReplicaProgress follower = replicaSet.findReplica(brokerId);
+        BrokerInfo broker = shard.findBroker(brokerId);
+        if (follower == null || broker == null) {
+            return false;
+        }
+        boolean canServe = markerCommitted
+                && shard.hasLease()
+                && shard.getImage().clusterVersion() >= ClusterVersion.SLOTS
+                && follower.inIsr
+                && follower.sessionKind == SessionKind.LIVE
+                && replica.getInfo().isComplete(brokerId)
+                && broker.isAdmissible(replica.getInfo().getDirectoryId(brokerId))
+                && !broker.hasDamagedReplica(replica.getId());
+        follower.servesReads |= canServe;
+        return canServe;
     }
 
     /**
@@ -221,6 +243,7 @@ public final class Leader {
             replica.advanceHighWatermark(highWatermark);
             tickTask.activate();
             pendingAppends.completeUpTo(highWatermark);
+            streams.sendHighWatermarkToReaders();
             proposeHandover();
         }
     }

@@ -82,6 +82,10 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         return follower.brokerId;
     }
 
+    boolean servesReads() {
+        return follower.servesReads;
+    }
+
     boolean isClosed() {
         return closed;
     }

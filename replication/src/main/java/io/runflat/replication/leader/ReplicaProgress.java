@@ -40,6 +40,9 @@ final class ReplicaProgress {
     /** Whether the stream ended because its connection closed. */
     boolean streamLost;
 
+    /** Whether consumers were sent to this follower, which then must not wait for a tick to learn the high watermark. */
+    boolean servesReads;
+
     ReplicaProgress(int brokerId, boolean complete, long nowMs) {
         this.brokerId = brokerId;
         this.complete = complete;

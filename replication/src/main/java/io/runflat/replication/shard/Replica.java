@@ -197,6 +197,16 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+    public boolean canServeFollowerReads(String clientRack) {
+        return follower != null && follower.canServeReads(clientRack);
+    }
+
+    @Override
+    public boolean delegateReads(int brokerId) {
+        return leader != null && leader.delegateReads(brokerId);
+    }
+
+    @Override
     public boolean isClosed() {
         return closed;
     }

@@ -1,0 +1,61 @@
+package io.runflat.kafka.fetch;
+
+import io.runflat.common.PartitionId;
+import io.runflat.kafka.protocol.BrokerAddress;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.Partition;
+import io.runflat.replication.Shard;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Directs one connection's fetches to replicas in its {@code client.rack}. Owned like its {@link FetchSession}. */
+final class RackRouter {
+    /** A client that returns within this time could not read from the follower, so the leader serves it meanwhile. */
+    private static final long REDIRECT_INTERVAL_MS = 10_000;
+
+    private final String listenerName;
+    /** Oldest first. */
+    private final SequencedMap<PartitionId, Long> redirectTimesMs = new LinkedHashMap<>();
+
+    private String clientRack = "";
+
+    RackRouter(String listenerName) {
+        this.listenerName = listenerName;
+    }
+
+    /** An empty {@code rack} means that the client reads only from leaders. */
+    void setClientRack(String rack) {
+        clientRack = rack;
+    }
+
+    String getClientRack() {
+        return clientRack;
+    }
+
+    private boolean isInClientRack(Shard shard, int brokerId) {
+        BrokerAddress broker = BrokerAddress.findLiveBroker(shard.getImage(), brokerId, listenerName);
+        return broker != null && clientRack.equals(broker.rack());
+    }
+
+    /** Returns the follower from which the client should read, or {@link PartitionInfo#NO_BROKER} for {@code leader} itself. */
+    int selectFollower(Shard shard, Partition leader) {
+        if (clientRack.isEmpty() || isInClientRack(shard, leader.getInfo().leader())) {
+            return PartitionInfo.NO_BROKER;
+        }
+        long nowMs = shard.getLoop().getClock().getMonotonicMs();
+        while (!redirectTimesMs.isEmpty()
+                && nowMs - redirectTimesMs.firstEntry().getValue() >= REDIRECT_INTERVAL_MS) {
+            redirectTimesMs.pollFirstEntry();
+        }
+        if (!redirectTimesMs.containsKey(leader.getId())) {
+            // Clients ignore a preferred replica that Metadata does not list, such as a substitute.
+            for (int brokerId : leader.getInfo().getAssignedReplicas()) {
+                if (isInClientRack(shard, brokerId) && leader.delegateReads(brokerId)) {
+                    redirectTimesMs.put(leader.getId(), nowMs);
+                    return brokerId;
+                }
+            }
+        }
+        return PartitionInfo.NO_BROKER;
+    }
+}
