@@ -17,7 +17,7 @@ def find_jdk_tool(name):
 
 
 def compile_project():
-    command = ["mvn", "--batch-mode", "--quiet", "--activate-profiles=tools", "--projects=simulator", "--also-make"]
+    command = ["mvn", "--batch-mode", "--quiet", "--activate-profiles=tools", "--projects=simulator,cli", "--also-make"]
     subprocess.run([*command, "process-test-classes"], cwd=ROOT, check=True)
 
 

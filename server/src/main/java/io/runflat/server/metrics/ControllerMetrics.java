@@ -7,6 +7,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
 import java.util.List;
 import java.util.Optional;
 
@@ -64,6 +65,13 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
                 Metric.CLUSTER_PARTITIONS,
                 PartitionState.class,
                 partitions.stream().map(partition -> getPartitionState(image, partition)));
+        scrape.addCounts(
+                Metric.CLUSTER_SUBSTITUTES,
+                Substitute.Role.class,
+                partitions.stream()
+                        .flatMap(partition -> partition.substitutes().stream())
+                        .map(Substitute::role));
+        scrape.addValue(Metric.CLUSTER_VERSION, image.clusterVersion());
         scrape.addValue(
                 Metric.CLUSTER_REASSIGNMENTS,
                 partitions.stream()

@@ -136,6 +136,12 @@ enum Metric {
             GAUGE,
             "Partitions by their worst state: `offline`, `under_min_isr`, `under_replicated` or `healthy`. Active controller only.",
             "state"),
+    CLUSTER_SUBSTITUTES(
+            CONTROLLER,
+            GAUGE,
+            "Substitute replicas that are `temporary`, `permanent` or `retiring`. Active controller only.",
+            "role"),
+    CLUSTER_VERSION(CONTROLLER, GAUGE, "The version that every node supports. Active controller only."),
     CLUSTER_REASSIGNMENTS(CONTROLLER, GAUGE, "Partitions that are being reassigned. Active controller only."),
     ISR_CHANGES_TOTAL(CONTROLLER, COUNTER, "Decisions to `shrink` or `expand` an ISR.", "change"),
     LEADER_CHANGES_TOTAL(CONTROLLER, COUNTER, "Decisions that changed a partition's leader."),
