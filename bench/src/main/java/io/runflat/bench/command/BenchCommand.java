@@ -1,6 +1,7 @@
 package io.runflat.bench.command;
 
 import io.runflat.bench.controller.ControllerBenchCommand;
+import io.runflat.bench.stress.StressCommand;
 import io.runflat.cli.RunflatCommand;
 import io.runflat.local.HelpOption;
 import picocli.CommandLine.Command;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Mixin;
             CompareCommand.class,
             OperationsCommand.class,
             ConnectionsCommand.class,
+            StressCommand.class,
             ControllerBenchCommand.class
         })
 public final class BenchCommand {
