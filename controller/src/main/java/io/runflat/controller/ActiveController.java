@@ -36,10 +36,12 @@ import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.DescribeQuorumRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import io.runflat.controller.service.Responder;
+import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.metadata.ClusterVersion;
@@ -48,6 +50,7 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -68,6 +71,7 @@ final class ActiveController {
     private final MetadataState state;
     private final PendingResponses responses;
     private final DeferredRequests deferredRequests = new DeferredRequests();
+    private final AdminQueue adminQueue;
     private final PartitionControl partitions;
     private final BrokerControl brokers;
     private final BrokerRegistrations registrations;
@@ -95,6 +99,7 @@ final class ActiveController {
         this.random = random;
         this.writer = writer;
         this.state = writer.getState();
+        this.adminQueue = new AdminQueue(loop, writer::getRecordCount);
         this.partitions = new PartitionControl(writer, config.substitutes());
         this.brokers = new BrokerControl(
                 config.sessionTimeoutMs(),
@@ -141,6 +146,7 @@ final class ActiveController {
         clusterVersion.close();
         responses.failAll();
         deferredRequests.failAll();
+        adminQueue.failAll();
     }
 
     long getAppendedVersion() {
@@ -194,24 +200,21 @@ final class ActiveController {
             case CreateTopicsRequest request ->
                 deferredRequests.runOrDefer(
                         () -> request.topics().stream().anyMatch(topic -> tombstones.isReleaseExpected(topic.name())),
-                        () -> serveAdminRequest(request, topics::createTopics, responder),
+                        () -> serveGrowthRequest(request, topics::createTopics, responder),
                         responder);
-            case CreatePartitionsRequest request -> serveAdminRequest(request, topics::createPartitions, responder);
-            case DeleteTopicsRequest request -> {
-                serveAdminRequest(request, topics::deleteTopics, responder);
-                brokers.requireWrittenVersionForUnfencing();
-            }
-            case AlterTopicConfigsRequest request -> serveAdminRequest(request, topicConfigs::alterConfigs, responder);
+            case CreatePartitionsRequest request -> serveGrowthRequest(request, topics::createPartitions, responder);
+            case DeleteTopicsRequest request -> serveAdminRequest(request, this::deleteTopics, responder);
+            case AlterTopicConfigsRequest request -> serveGrowthRequest(request, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->
                 serveAdminRequest(request, brokerConfigs::alterConfigs, responder);
             case UnregisterBrokerRequest request ->
                 serveAdminRequest(request, registrations::unregisterBroker, responder);
-            case CreateAclsRequest request -> serveAdminRequest(request, security::createAcls, responder);
+            case CreateAclsRequest request -> serveGrowthRequest(request, security::createAcls, responder);
             case DeleteAclsRequest request -> serveAdminRequest(request, security::deleteAcls, responder);
-            case AlterCredentialsRequest request -> serveAdminRequest(request, security::alterCredentials, responder);
-            case AlterQuotasRequest request -> serveAdminRequest(request, security::alterQuotas, responder);
+            case AlterCredentialsRequest request -> serveGrowthRequest(request, security::alterCredentials, responder);
+            case AlterQuotasRequest request -> serveGrowthRequest(request, security::alterQuotas, responder);
             case AlterReassignmentsRequest request ->
-                serveAdminRequest(request, reassignments::alterReassignments, responder);
+                serveGrowthRequest(request, reassignments::alterReassignments, responder);
             case ElectLeadersRequest request ->
                 serveAdminRequest(
                         request, this::electLeaders, responder, () -> preferredElections.haveHandoversEnded(request));
@@ -236,9 +239,33 @@ final class ActiveController {
     /** The next request of an admin client may go to any broker, and must find the effect of this one there. */
     private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
             Q request, Function<Q, R> handler, Responder responder, BooleanSupplier condition) {
-        long recordCount = writer.getRecordCount();
-        byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
-        responses.sendAfterBrokersApply(responder, body, writer.getRecordCount() > recordCount, condition);
+        adminQueue.submitRequest(
+                () -> {
+                    if (responses.isFullForAdminRequests()) {
+                        responder.sendFailure(ControllerError.THROTTLING_QUOTA_EXCEEDED);
+                        return;
+                    }
+                    long recordCount = writer.getRecordCount();
+                    byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
+                    responses.sendAfterBrokersApply(responder, body, writer.getRecordCount() > recordCount, condition);
+                    if (writer.isBatchLarge()) {
+                        writer.flushBatch();
+                    }
+                },
+                responder);
+    }
+
+    /** For an admin request that can add metadata or replicas. */
+    private <R, Q extends ControllerRequest<R>> void serveGrowthRequest(
+            Q request, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
+        serveAdminRequest(
+                request, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
+    }
+
+    private Outcome.Response deleteTopics(DeleteTopicsRequest request) {
+        Outcome.Response response = topics.deleteTopics(request);
+        brokers.requireWrittenVersionForUnfencing();
+        return response;
     }
 
     private ElectLeadersRequest.Response electLeaders(ElectLeadersRequest request) {

@@ -14,6 +14,7 @@ import java.util.SortedMap;
  * @param autoLeaderRebalance whether leadership returns to the preferred replicas automatically
  * @param leaderRebalanceIntervalMs the time between two batches of such handovers
  * @param witnessIntervalMs how often the directories' durable sequence numbers are persisted
+ * @param heapBytes the maximum heap, which limits the metadata
  */
 public record ControllerConfig(
         int nodeId,
@@ -25,14 +26,17 @@ public record ControllerConfig(
         boolean autoLeaderRebalance,
         long leaderRebalanceIntervalMs,
         long witnessIntervalMs,
-        SubstituteConfig substitutes) {
+        SubstituteConfig substitutes,
+        long heapBytes) {
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
     public static final long DEFAULT_RECOVERY_WAIT_MS = 10_000;
     public static final int DEFAULT_PLACEMENT_WIDTH = 6;
     public static final long DEFAULT_LEADER_REBALANCE_INTERVAL_MS = 250;
     public static final long DEFAULT_WITNESS_INTERVAL_MS = 3_000;
 
-    /** Uses the default intervals. */
+    public static final long DEFAULT_HEAP_BYTES = 1 << 30;
+
+    /** Uses the default intervals and {@link #DEFAULT_HEAP_BYTES}. */
     public ControllerConfig(
             int nodeId,
             String clusterId,
@@ -52,6 +56,22 @@ public record ControllerConfig(
                 autoLeaderRebalance,
                 DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 DEFAULT_WITNESS_INTERVAL_MS,
-                substitutes);
+                substitutes,
+                DEFAULT_HEAP_BYTES);
+    }
+
+    public ControllerConfig withHeapBytes(long newHeapBytes) {
+        return new ControllerConfig(
+                nodeId,
+                clusterId,
+                voters,
+                sessionTimeoutMs,
+                recoveryWaitMs,
+                placementWidth,
+                autoLeaderRebalance,
+                leaderRebalanceIntervalMs,
+                witnessIntervalMs,
+                substitutes,
+                newHeapBytes);
     }
 }

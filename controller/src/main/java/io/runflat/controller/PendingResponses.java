@@ -51,6 +51,11 @@ final class PendingResponses {
         return responses.size() >= MAX_PENDING_COUNT;
     }
 
+    /** Leaves half of the capacity to the brokers' own requests. */
+    boolean isFullForAdminRequests() {
+        return responses.size() >= MAX_PENDING_COUNT / 2;
+    }
+
     void sendAfterCommit(Responder responder, byte[] body, boolean wroteRecords) {
         addResponse(new Pending(responder, body, wroteRecords, () -> true, Stage.AWAIT_COMMIT));
     }

@@ -34,7 +34,13 @@ final class TestBroker {
         process = cluster.scheduler.createProcess(endpoint.host());
         lifecycle = new BrokerLifecycle(
                 new BrokerIdentity(
-                        brokerId, clusterId, cluster.getRack(brokerId), Map.of("PLAINTEXT", endpoint), endpoint, 1),
+                        brokerId,
+                        clusterId,
+                        cluster.getRack(brokerId),
+                        Map.of("PLAINTEXT", endpoint),
+                        endpoint,
+                        1,
+                        cluster.brokerHeapBytes),
                 TestCluster.VOTERS,
                 process.createLoop("control"),
                 cluster.network.createTransport(process, endpoint),

@@ -53,6 +53,7 @@ final class TestCluster {
     final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
+    Long brokerHeapBytes;
     TestLog log = new TestLog(scheduler);
     private final Map<Integer, Controller> controllers = new TreeMap<>();
     private final Map<Integer, TestBroker> brokers = new TreeMap<>();

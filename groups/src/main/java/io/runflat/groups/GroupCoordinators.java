@@ -30,7 +30,7 @@ import java.util.random.RandomGenerator;
 /**
  * The broker's consumer groups. Thread-safe.
  *
- * <p>Each callback runs exactly once, on a shard's event loop and never inline. Requests for one group from one thread
+ * <p>Each callback runs exactly once, on a shard's event loop and never inline, except in {@link #findCoordinators}. Requests for one group from one thread
  * take effect in call order.
  */
 public final class GroupCoordinators {
@@ -161,17 +161,18 @@ public final class GroupCoordinators {
     }
 
     private void collectGroups(int shardIndex, List<GroupListing.Entry> groups, Consumer<GroupListing> callback) {
-        shards.getShards().get(shardIndex).getLoop().execute(() -> {
-            GroupListing listing = coordinatorsByShard.get(shardIndex).listGroups();
-            groups.addAll(listing.groups());
-            if (listing.error() != GroupError.NONE) {
-                callback.accept(listing);
-            } else if (shardIndex + 1 < coordinatorsByShard.size()) {
-                collectGroups(shardIndex + 1, groups, callback);
-            } else {
-                callback.accept(new GroupListing(GroupError.NONE, groups));
-            }
-        });
+        shards.getShards()
+                .get(shardIndex)
+                .getLoop()
+                .execute(() -> coordinatorsByShard.get(shardIndex).listGroups(groups, error -> {
+                    if (error != GroupError.NONE) {
+                        callback.accept(new GroupListing(error, List.of()));
+                    } else if (shardIndex + 1 < coordinatorsByShard.size()) {
+                        collectGroups(shardIndex + 1, groups, callback);
+                    } else {
+                        callback.accept(new GroupListing(GroupError.NONE, groups));
+                    }
+                }));
     }
 
     /** The empty group ID may hold offsets, which old clients commit by default, but no members. */

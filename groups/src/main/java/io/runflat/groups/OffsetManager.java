@@ -105,12 +105,13 @@ final class OffsetManager {
     }
 
     GroupOffsets getOffsets(String groupId) {
-        SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
         StoredGroup stored = replayer.getStore().findGroup(groupId);
-        if (stored != null) {
-            stored.getOffsets().forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
-        }
-        return new GroupOffsets(GroupError.NONE, offsets);
+        List<StoredOffset> snapshot = stored == null ? List.of() : stored.getOffsetSnapshot();
+        return new GroupOffsets(GroupError.NONE, snapshot.size(), () -> {
+            SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
+            snapshot.forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
+            return offsets;
+        });
     }
 
     void deleteOffsets(String groupId, List<PartitionId> partitions, Consumer<ItemErrors<PartitionId>> callback) {

@@ -72,10 +72,14 @@ final class OffsetsTopic {
                         Math.abs(groupId.hashCode() % topic.partitions().size()));
     }
 
-    /** Thread-safe. */
+    /** Thread-safe. Answers inline once the topic exists, since that needs only the image. */
     void findCoordinators(List<String> groupIds, Consumer<List<CoordinatorLookup>> callback) {
         Runnable lookup = () ->
                 callback.accept(groupIds.stream().map(this::findCoordinator).toList());
+        if (shards.getImage().topicsByName().containsKey(topic.name())) {
+            lookup.run();
+            return;
+        }
         loop.execute(() -> {
             if (creationDelayed || shards.getImage().topicsByName().containsKey(topic.name())) {
                 lookup.run();

@@ -11,9 +11,11 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +45,36 @@ final class ShardCoordinators {
         return coordinators.get(partitionId);
     }
 
-    /** Fails if a partition that this broker leads is still loading, since the listing would be incomplete. */
-    GroupListing listGroups() {
-        List<GroupListing.Entry> groups = new ArrayList<>();
-        List<GroupError> errors = new ArrayList<>();
-        for (GroupCoordinator coordinator : coordinators.values()) {
-            coordinator.serveRequest(leader -> groups.addAll(leader.groups().listGroups()), errors::add);
+    /**
+     * Adds this shard's groups to {@code groups}, one partition per turn of the loop. Fails if a partition that this broker
+     * leads is still loading, since the listing would be incomplete.
+     */
+    void listGroups(List<GroupListing.Entry> groups, Consumer<GroupError> callback) {
+        listNextPartition(List.copyOf(coordinators.values()).iterator(), groups, callback);
+    }
+
+    private void listNextPartition(
+            Iterator<GroupCoordinator> remaining, List<GroupListing.Entry> groups, Consumer<GroupError> callback) {
+        if (!remaining.hasNext()) {
+            callback.accept(GroupError.NONE);
+            return;
         }
-        return errors.contains(GroupError.COORDINATOR_LOAD_IN_PROGRESS)
-                ? new GroupListing(GroupError.COORDINATOR_LOAD_IN_PROGRESS, List.of())
-                : new GroupListing(GroupError.NONE, groups);
+        Runnable nextStep =
+                () -> shard.getLoop().scheduleNanos(0, () -> listNextPartition(remaining, groups, callback));
+        remaining
+                .next()
+                .serveRequest(
+                        leader -> {
+                            groups.addAll(leader.groups().listGroups());
+                            nextStep.run();
+                        },
+                        error -> {
+                            if (error == GroupError.COORDINATOR_LOAD_IN_PROGRESS) {
+                                callback.accept(error);
+                            } else {
+                                nextStep.run();
+                            }
+                        });
     }
 
     List<GroupPosition> listPositions(int maxCount) {

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
+import io.runflat.kafka.admin.ClientControllerChannel;
 import io.runflat.kafka.admin.DescribeConfigsApi;
 import io.runflat.kafka.admin.DescribeQuorumApi;
 import io.runflat.kafka.admin.LogDirsApi;
@@ -99,25 +100,24 @@ public final class KafkaServer implements AutoCloseable {
         this.security =
                 new ClientSecurity(config.security(), shards::getImage, environment.nonceRandom(), new ByteQuotas());
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
+        ControllerChannel adminChannel = new ClientControllerChannel(controller);
         List<ApiFamily> apis = List.of(
                 new ApiVersionsApi(config),
                 new SaslApis(),
-                new MetadataApis(config, shards, controller, memory.getBudget(ClientMemory.Pool.METADATA_CACHE)),
-                new ProduceApi(
-                        shards,
-                        task -> workers.createFlow(Workers.Kind.DECOMPRESSION).execute(task)),
+                new MetadataApis(config, shards, adminChannel, memory.getBudget(ClientMemory.Pool.METADATA_CACHE)),
+                new ProduceApi(shards),
                 producerIds,
                 new FetchApi(shards),
                 new ListOffsetsApi(shards, memory.getBudget(ClientMemory.Pool.LOOKUPS)),
                 new LogRangeApis(shards),
-                new TopicApis(config.topicDefaults(), shards, controller),
+                new TopicApis(config.topicDefaults(), shards, adminChannel),
                 new DescribeConfigsApi(config, shards),
-                new AlterConfigsApis(shards, controller),
-                new ReplicaAdminApis(shards, controller),
-                new AclApis(config.security(), shards, controller),
-                new ScramCredentialApis(shards, controller),
-                new QuotaApis(shards, controller),
-                new DescribeQuorumApi(controller),
+                new AlterConfigsApis(shards, adminChannel),
+                new ReplicaAdminApis(shards, adminChannel),
+                new AclApis(config.security(), shards, adminChannel),
+                new ScramCredentialApis(shards, adminChannel),
+                new QuotaApis(shards, adminChannel),
+                new DescribeQuorumApi(adminChannel),
                 new LogDirsApi(shards, directories));
         apis.forEach(family -> family.registerHandlers(registry));
         additionalApis.forEach(family -> family.registerHandlers(registry));

@@ -54,6 +54,25 @@ class AdminTest {
     }
 
     @Test
+    void sendsALargeRequestToTheControllerInParts() {
+        CreateTopicsRequestData request = new CreateTopicsRequestData().setValidateOnly(true);
+        for (int index = 0; index < 10; index++) {
+            request.topics()
+                    .add(new CreateTopicsRequestData.CreatableTopic()
+                            .setName("wide" + index)
+                            .setNumPartitions(1_000));
+        }
+        broker.adminResponder = part -> part.createErrorResponse(ControllerError.POLICY_VIOLATION);
+
+        CreateTopicsResponseData response = client.callApi(request, 7, CreateTopicsResponseData.class);
+
+        assertThat(broker.adminRequests).hasSize(5);
+        assertThat(response.topics())
+                .hasSize(10)
+                .allMatch(result -> result.errorCode() == Errors.POLICY_VIOLATION.code());
+    }
+
+    @Test
     void reportsUnavailableBrokersAsRetriable() {
         assertThat(ControllerErrors.convertError(ControllerError.BROKER_NOT_AVAILABLE)
                         .exception())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.runflat.metadata.TopicInfo;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +68,26 @@ class LargeRequestTest {
         assertThat(partitions).hasSize(PARTITION_COUNT).allMatch(partition -> partition.highWatermark() >= 0);
         assertThat(TestRequests.listOffsets(partitions.getLast())).containsExactly(0L);
         client.receiveResponse(ApiVersionsResponseData.class);
+    }
+
+    @Test
+    void wideProduceIsAppendedBeforeTheNextRequest() {
+        byte[][] batches = Collections.nCopies(PARTITION_COUNT, TestBatches.createBatch(10))
+                .toArray(byte[][]::new);
+        batches[0] = TestBatches.createBatch("gzip", 5 << 20, 1);
+        client.sendRequest(TestRequests.createProduce(topic, batches), 9);
+        client.sendRequest(TestRequests.createProduce(topic, TestBatches.createBatch(10)), 9);
+
+        for (long offset = 0; offset < 2; offset++) {
+            assertThat(client.receiveResponse(ProduceResponseData.class)
+                            .responses()
+                            .iterator()
+                            .next()
+                            .partitionResponses())
+                    .hasSize(offset == 0 ? PARTITION_COUNT : 1)
+                    .map(ProduceResponseData.PartitionProduceResponse::baseOffset)
+                    .containsOnly(offset);
+        }
     }
 
     /** Closing the broker checks that no memory and no listener remains. */

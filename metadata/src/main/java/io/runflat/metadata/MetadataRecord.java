@@ -23,10 +23,19 @@ public sealed interface MetadataRecord {
      * Adds or replaces a broker.
      *
      * @param retiredDirectories directories of earlier registrations, newest first, kept for their witnesses
+     * @param heapBytes null if the broker or the controller that registered it is of an earlier release
      */
     @WireTag(2)
-    record Broker(BrokerInfo info, long incarnationId, List<BrokerInfo.Directory> retiredDirectories)
-            implements MetadataRecord {}
+    record Broker(
+            BrokerInfo info,
+            long incarnationId,
+            List<BrokerInfo.Directory> retiredDirectories,
+            @Nullable Long heapBytes)
+            implements MetadataRecord {
+        public Broker(BrokerInfo info, long incarnationId, List<BrokerInfo.Directory> retiredDirectories) {
+            this(info, incarnationId, retiredDirectories, null);
+        }
+    }
 
     /** Adds a topic without partitions, or replaces its configuration. */
     @WireTag(3)

@@ -8,7 +8,7 @@ import java.util.List;
 public interface Shards {
     List<? extends Shard> getShards();
 
-    /** The latest image. Every shard applies it before any task that is submitted after this call. */
+    /** The latest image. Every shard applies it before any task that is submitted to its loop after this call, but may open a large number of new replicas later. */
     ClusterImage getImage();
 
     /** Returns whether the broker is cut off from a cluster that has continued without it, so that its image is outdated. */

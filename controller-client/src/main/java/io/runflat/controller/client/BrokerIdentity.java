@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listeners advertised endpoints by listener name
  * @param internalEndpoint where peers and controllers reach the broker's transport
+ * @param heapBytes the maximum heap, which limits the broker's replicas
  */
 public record BrokerIdentity(
         int brokerId,
@@ -16,4 +17,16 @@ public record BrokerIdentity(
         @Nullable String rack,
         Map<String, Endpoint> listeners,
         Endpoint internalEndpoint,
-        int shardCount) {}
+        int shardCount,
+        @Nullable Long heapBytes) {
+    /** For a broker that does not report its heap. */
+    public BrokerIdentity(
+            int brokerId,
+            String clusterId,
+            @Nullable String rack,
+            Map<String, Endpoint> listeners,
+            Endpoint internalEndpoint,
+            int shardCount) {
+        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null);
+    }
+}

@@ -73,7 +73,8 @@ final class BrokerRegistrar {
                 identity.listeners(),
                 identity.internalEndpoint(),
                 identity.shardCount(),
-                directories.getStatuses());
+                directories.getStatuses(),
+                identity.heapBytes());
         channel.send(request, REQUEST_TIMEOUT_MS, loop, this::handleResponse);
     }
 

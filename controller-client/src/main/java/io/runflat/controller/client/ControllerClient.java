@@ -1,6 +1,7 @@
 package io.runflat.controller.client;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
@@ -32,12 +33,16 @@ public final class ControllerClient implements ControllerChannel {
     private static final long PING_INTERVAL_MS = 500;
     private static final int MAX_PENDING_CALLS = 10_000;
 
+    /** A call with a timeout above this may occupy the controller's loop for longer than a link tolerates silence. */
+    private static final long MAX_SHORT_TIMEOUT_MS = 5_000;
+
     private final EventLoop loop;
     private final Transport transport;
     private final ClusterMember member;
     private final ControllerLocator locator;
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private @Nullable ControllerLink link;
+    private ControllerLocator.@Nullable Selection linkSelection;
     private @Nullable ScheduledTask tickTask;
     private long nextCorrelationId;
     private long pingAgeMs;
@@ -86,6 +91,7 @@ public final class ControllerClient implements ControllerChannel {
                 return;
             }
             calls.put(call.correlationId, call);
+            call.isLong = timeoutMs > MAX_SHORT_TIMEOUT_MS;
             call.timeout = loop.scheduleMs(timeoutMs, () -> call.failCall(ControllerError.TIMED_OUT));
             sendCall(call);
         });
@@ -99,7 +105,11 @@ public final class ControllerClient implements ControllerChannel {
     private void handleTick() {
         member.onTick();
         locator.handleTick();
-        if (link != null) {
+        if (link != null && locator.getSelection() == null) {
+            switchController();
+        }
+        // A controller that answers no heartbeat either may be working on the call, so its silence is no link failure.
+        if (link != null && (locator.isActiveControllerResponsive() || !hasLongCallInFlight())) {
             pingAgeMs += ControllerLink.TICK_MS;
             if (pingAgeMs >= PING_INTERVAL_MS) {
                 pingAgeMs = 0;
@@ -110,12 +120,22 @@ public final class ControllerClient implements ControllerChannel {
         calls.values().forEach(this::sendCall);
     }
 
+    private boolean hasLongCallInFlight() {
+        return calls.values().stream().anyMatch(call -> call.inFlight && call.isLong);
+    }
+
+    /** Keeps the link for a long call until that ends or another controller is active. */
     private void switchController() {
+        ControllerLocator.Selection selection = locator.getSelection();
+        if (!closed && (selection == null || selection.equals(linkSelection)) && hasLongCallInFlight()) {
+            CodeProbes.recordHit("controller.link_kept_for_long_call");
+            return;
+        }
         if (link != null) {
             link.disconnect();
             link = null;
         }
-        ControllerLocator.Selection selection = locator.getSelection();
+        linkSelection = selection;
         if (selection != null) {
             LOG.info("Controller {} at {} is active", selection.nodeId(), selection.endpoint());
             link = new ControllerLink(
@@ -217,6 +237,7 @@ public final class ControllerClient implements ControllerChannel {
         private final Consumer<R> callback;
         private @Nullable ScheduledTask timeout;
         private boolean inFlight;
+        private boolean isLong;
 
         Call(ControllerRequest<R> request, Consumer<R> callback) {
             this.request = request;

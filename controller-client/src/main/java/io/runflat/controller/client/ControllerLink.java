@@ -8,6 +8,7 @@ import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.ConnectionListener.CloseCause;
 import io.runflat.transport.Transport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,10 @@ final class ControllerLink {
             }
             disconnect();
         }
+    }
+
+    boolean hasReceivedWithin(long durationMs) {
+        return connected && silenceMs < durationMs;
     }
 
     boolean isWritable() {

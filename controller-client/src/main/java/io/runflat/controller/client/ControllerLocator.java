@@ -66,6 +66,11 @@ final class ControllerLocator {
         return current == null ? MetadataLog.NO_LEADER : current.nodeId();
     }
 
+    /** Returns whether the selected controller is answering heartbeats, so that its loop is running. */
+    boolean isActiveControllerResponsive() {
+        return active != null && active.link.hasReceivedWithin(2 * HEARTBEAT_INTERVAL_MS);
+    }
+
     void handleTick() {
         voters.forEach(voter -> voter.link.handleTick());
         heartbeatAgeMs += ControllerLink.TICK_MS;

@@ -22,9 +22,32 @@ public record RegisterBrokerRequest(
         Map<String, Endpoint> listeners,
         Endpoint internalEndpoint,
         int shardCount,
-        List<DirectoryStatus> directories)
+        List<DirectoryStatus> directories,
+        @Nullable Long heapBytes)
         implements ControllerRequest<RegisterBrokerRequest.Response> {
     public static final long NO_EPOCH = -1;
+
+    /** The request of a release that does not report its heap. */
+    public RegisterBrokerRequest(
+            int brokerId,
+            long incarnationId,
+            long previousBrokerEpoch,
+            @Nullable String rack,
+            Map<String, Endpoint> listeners,
+            Endpoint internalEndpoint,
+            int shardCount,
+            List<DirectoryStatus> directories) {
+        this(
+                brokerId,
+                incarnationId,
+                previousBrokerEpoch,
+                rack,
+                listeners,
+                internalEndpoint,
+                shardCount,
+                directories,
+                null);
+    }
 
     /** {@code rolledBackDirectories} accompanies {@link ControllerError#DIRECTORY_ROLLED_BACK}. */
     public record Response(ControllerError error, long brokerEpoch, List<DirectoryId> rolledBackDirectories) {}

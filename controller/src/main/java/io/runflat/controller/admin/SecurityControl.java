@@ -9,6 +9,7 @@ import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateAclsRequest;
 import io.runflat.controller.protocol.DeleteAclsRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.SecurityState;
@@ -39,11 +40,11 @@ public final class SecurityControl {
         this.state = writer.getState().getSecurity();
     }
 
-    public Outcome.Response createAcls(CreateAclsRequest request) {
+    public Outcome.Response createAcls(CreateAclsRequest request, ClusterCapacity capacity) {
         return RefusalException.collectOutcomes(request.acls(), acl -> {
             checkLength("The resource name", acl.pattern().name(), MAX_RESOURCE_NAME_BYTES);
             checkLength("The principal", acl.principal(), MAX_CLIENT_NAME_BYTES);
-            checkCapacity("ACLs", state.getAcls(), acl);
+            reserveElement("ACLs", state.getAcls(), acl, ClusterCapacity.estimateAcl(acl), capacity);
             if (!state.getAcls().contains(acl)) {
                 writer.writeRecord(new MetadataRecord.AclAddition(acl));
             }
@@ -69,13 +70,18 @@ public final class SecurityControl {
         return new DeleteAclsRequest.Response(results);
     }
 
-    public Outcome.Response alterCredentials(AlterCredentialsRequest request) {
+    public Outcome.Response alterCredentials(AlterCredentialsRequest request, ClusterCapacity capacity) {
         return RefusalException.collectOutcomes(request.changesByUser(), changes -> {
             for (MetadataRecord.Credential change : changes) {
                 ScramCredential.Key key = change.key();
                 checkLength("The user name", key.user(), MAX_CLIENT_NAME_BYTES);
                 if (change.credential() != null) {
-                    checkCapacity("credentials", state.getCredentialKeys(), key);
+                    reserveElement(
+                            "credentials",
+                            state.getCredentialKeys(),
+                            key,
+                            ClusterCapacity.estimateCredential(key),
+                            capacity);
                 } else if (!state.getCredentialKeys().contains(key)) {
                     throw new RefusalException(
                             ControllerError.RESOURCE_NOT_FOUND,
@@ -86,13 +92,18 @@ public final class SecurityControl {
         });
     }
 
-    public Outcome.Response alterQuotas(AlterQuotasRequest request) {
+    public Outcome.Response alterQuotas(AlterQuotasRequest request, ClusterCapacity capacity) {
         return RefusalException.collectOutcomes(request.changesByEntity(), changes -> {
             for (MetadataRecord.Quota change : changes) {
                 checkLength("The user name", change.key().user().name(), MAX_CLIENT_NAME_BYTES);
                 checkLength("The client ID", change.key().clientId().name(), MAX_RESOURCE_NAME_BYTES);
                 if (change.bytesPerSecond() != null) {
-                    checkCapacity("quotas", state.getQuotaKeys(), change.key());
+                    reserveElement(
+                            "quotas",
+                            state.getQuotaKeys(),
+                            change.key(),
+                            ClusterCapacity.estimateQuota(change.key()),
+                            capacity);
                 }
             }
             if (!request.validateOnly()) {
@@ -110,11 +121,16 @@ public final class SecurityControl {
         }
     }
 
-    private static <T> void checkCapacity(String description, Set<T> elements, T element) {
-        if (elements.size() >= MAX_ELEMENT_COUNT && !elements.contains(element)) {
+    private static <T> void reserveElement(
+            String description, Set<T> elements, T element, long byteCount, ClusterCapacity capacity) {
+        if (elements.contains(element)) {
+            return;
+        }
+        if (elements.size() >= MAX_ELEMENT_COUNT) {
             throw new RefusalException(
                     ControllerError.POLICY_VIOLATION,
                     "The cluster has reached the limit of " + MAX_ELEMENT_COUNT + " " + description);
         }
+        capacity.reserveMetadata(byteCount);
     }
 }

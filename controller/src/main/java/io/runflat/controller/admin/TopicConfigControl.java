@@ -3,6 +3,7 @@ package io.runflat.controller.admin;
 import static io.runflat.controller.protocol.ControllerError.INVALID_CONFIG;
 
 import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.partition.PartitionChange;
 import io.runflat.controller.partition.PartitionControl;
@@ -11,6 +12,7 @@ import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.controller.validation.TopicValidation;
@@ -29,6 +31,9 @@ import java.util.TreeMap;
 
 /** Changes the settings of existing topics. */
 public final class TopicConfigControl {
+    /** The longest string that the Kafka protocol can set or describe. */
+    private static final int MAX_VALUE_LENGTH = Short.MAX_VALUE;
+
     private final MetadataWriter writer;
     private final PartitionControl partitions;
 
@@ -37,14 +42,21 @@ public final class TopicConfigControl {
         this.partitions = partitions;
     }
 
-    public Outcome.Response alterConfigs(AlterTopicConfigsRequest request) {
+    public Outcome.Response alterConfigs(AlterTopicConfigsRequest request, ClusterCapacity capacity) {
+        Set<TopicId> changedIds = new HashSet<>();
         return RefusalException.collectOutcomes(request.topics(), alteration -> {
             TopicState topic = EpochChecks.requireTopic(writer.getState(), alteration.topicId());
+            if (!changedIds.add(topic.getId())) {
+                throw new RefusalException(
+                        ControllerError.INVALID_REQUEST, "Topic " + topic.getName() + " is changed twice");
+            }
             TopicConfig current = topic.getConfig();
             TopicConfig config = computeConfig(current, alteration);
             if (config.retentionMs() != current.retentionMs() || config.retentionBytes() != current.retentionBytes()) {
                 TopicValidation.checkNotInternal(topic, "change the retention of");
             }
+            capacity.reserveMetadata(ClusterCapacity.estimateTopic(topic.getName(), config)
+                    - ClusterCapacity.estimateTopic(topic.getName(), current));
             if (!request.validateOnly() && !config.equals(current)) {
                 writeConfig(topic, config);
             }
@@ -84,7 +96,14 @@ public final class TopicConfigControl {
         } else {
             splitList(value).forEach(elements::remove);
         }
-        return String.join(",", elements);
+        String list = String.join(",", elements);
+        if (change.operation() == Operation.APPEND && list.length() > MAX_VALUE_LENGTH) {
+            throw new RefusalException(
+                    INVALID_CONFIG,
+                    "Cannot append: " + change.name() + " would have " + list.length() + " characters; the limit is "
+                            + MAX_VALUE_LENGTH);
+        }
+        return list;
     }
 
     private static List<String> splitList(String value) {

@@ -15,6 +15,7 @@ import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.CreateTopicsRequest.CreatedTopic;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.controller.validation.TopicValidation;
@@ -58,12 +59,13 @@ public final class TopicControl {
         this.random = random;
     }
 
-    public CreateTopicsRequest.Response createTopics(CreateTopicsRequest request) {
+    public CreateTopicsRequest.Response createTopics(CreateTopicsRequest request, ClusterCapacity capacity) {
         ReplicaPlacer placer = new ReplicaPlacer(state, placementWidth);
         List<CreateTopicsRequest.Result> results = new ArrayList<>();
         for (CreateTopicsRequest.Topic topic : request.topics()) {
             try {
-                results.add(new CreateTopicsRequest.Result(Outcome.SUCCESS, createTopic(request, topic, placer)));
+                results.add(
+                        new CreateTopicsRequest.Result(Outcome.SUCCESS, createTopic(request, topic, placer, capacity)));
             } catch (RefusalException refusal) {
                 results.add(new CreateTopicsRequest.Result(refusal.getOutcome(), null));
             }
@@ -72,7 +74,10 @@ public final class TopicControl {
     }
 
     private CreatedTopic createTopic(
-            CreateTopicsRequest request, CreateTopicsRequest.Topic topic, ReplicaPlacer placer) {
+            CreateTopicsRequest request,
+            CreateTopicsRequest.Topic topic,
+            ReplicaPlacer placer,
+            ClusterCapacity capacity) {
         if (request.topics().size() > TopicValidation.MAX_TOPICS_PER_REQUEST) {
             throw new RefusalException(
                     ControllerError.POLICY_VIOLATION,
@@ -84,12 +89,13 @@ public final class TopicControl {
         TopicConfig config =
                 TopicValidation.parseConfig(topic.settings(), request.defaults().settings());
         Layout layout = resolveLayout(topic, request.defaults());
-        checkLayout(layout);
+        List<List<Integer>> assignments = placePartitions(
+                layout, List.of(), ClusterCapacity.estimateTopic(topic.name(), config), placer, capacity);
         TopicId topicId = request.validateOnly() ? new TopicId(0, 0) : TopicId.generate(random);
         if (!request.validateOnly()) {
             LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
             writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config));
-            addPartitions(state.getTopic(topicId), layout, placer);
+            addPartitions(state.getTopic(topicId), assignments, placer);
         }
         return new CreatedTopic(topicId, layout.partitionCount(), layout.replicationFactor(), config);
     }
@@ -124,10 +130,25 @@ public final class TopicControl {
         }
     }
 
-    private void addPartitions(TopicState topic, Layout layout, ReplicaPlacer placer) {
+    /** Returns the replicas of each new partition, after charging them and {@code topicBytes} to {@code capacity}. */
+    private List<List<Integer>> placePartitions(
+            Layout layout,
+            List<PartitionInfo> existing,
+            long topicBytes,
+            ReplicaPlacer placer,
+            ClusterCapacity capacity) {
+        checkLayout(layout);
+        capacity.checkPartitions(layout.partitionCount(), layout.replicationFactor());
         List<List<Integer>> assignments = layout.assignments().isEmpty()
-                ? placer.placeReplicas(topic.getPartitions(), layout.partitionCount(), layout.replicationFactor())
+                ? placer.placeReplicas(existing, layout.partitionCount(), layout.replicationFactor())
                 : layout.assignments();
+        capacity.reserveReplicas(
+                assignments,
+                topicBytes + ClusterCapacity.estimatePartitions(layout.partitionCount(), layout.replicationFactor()));
+        return assignments;
+    }
+
+    private void addPartitions(TopicState topic, List<List<Integer>> assignments, ReplicaPlacer placer) {
         for (List<Integer> replicas : assignments) {
             List<DirectoryId> directories =
                     replicas.stream().map(placer::assignDirectory).toList();
@@ -136,7 +157,7 @@ public final class TopicControl {
         }
     }
 
-    public Outcome.Response createPartitions(CreatePartitionsRequest request) {
+    public Outcome.Response createPartitions(CreatePartitionsRequest request, ClusterCapacity capacity) {
         ReplicaPlacer placer = new ReplicaPlacer(state, placementWidth);
         return RefusalException.collectOutcomes(request.topics(), extension -> {
             TopicState topic = EpochChecks.requireTopic(state, extension.topicId());
@@ -153,9 +174,9 @@ public final class TopicControl {
                     .size();
             Layout layout =
                     new Layout(extension.partitionCount() - currentCount, replicationFactor, extension.assignments());
-            checkLayout(layout);
+            List<List<Integer>> assignments = placePartitions(layout, topic.getPartitions(), 0, placer, capacity);
             if (!request.validateOnly()) {
-                addPartitions(topic, layout, placer);
+                addPartitions(topic, assignments, placer);
             }
         });
     }

@@ -226,8 +226,8 @@ public final class BrokerControl {
                 fenced,
                 shuttingDown,
                 impairment);
-        writer.writeRecord(
-                new MetadataRecord.Broker(changed, registration.incarnationId(), registration.retiredDirectories()));
+        writer.writeRecord(new MetadataRecord.Broker(
+                changed, registration.incarnationId(), registration.retiredDirectories(), registration.heapBytes()));
     }
 
     /** A deletion is answered without the fenced brokers, so they must apply it before clients are sent to them again. */

@@ -169,6 +169,7 @@ public final class BrokerRegistrations {
         return new MetadataRecord.Broker(
                 broker,
                 request.incarnationId(),
-                retired.values().stream().limit(MAX_RETIRED_DIRECTORIES).toList());
+                retired.values().stream().limit(MAX_RETIRED_DIRECTORIES).toList(),
+                request.heapBytes());
     }
 }

@@ -4,6 +4,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.controller.validation.TopicValidation;
@@ -28,13 +29,14 @@ public final class Reassignments {
         this.partitions = partitions;
     }
 
-    public Outcome.Response alterReassignments(AlterReassignmentsRequest request) {
+    public Outcome.Response alterReassignments(AlterReassignmentsRequest request, ClusterCapacity capacity) {
         return RefusalException.collectOutcomes(
                 request.reassignments(),
-                reassignment -> alterReassignment(reassignment, request.allowReplicationFactorChange()));
+                reassignment -> alterReassignment(reassignment, request.allowReplicationFactorChange(), capacity));
     }
 
-    private void alterReassignment(AlterReassignmentsRequest.Reassignment reassignment, boolean allowFactorChange) {
+    private void alterReassignment(
+            AlterReassignmentsRequest.Reassignment reassignment, boolean allowFactorChange, ClusterCapacity capacity) {
         PartitionInfo partition = EpochChecks.requirePartition(state, reassignment.partitionId());
         List<Integer> originalReplicas = getOriginalReplicas(partition);
         List<Integer> targetReplicas = reassignment.targetReplicas();
@@ -53,6 +55,9 @@ public final class Reassignments {
                     "The reassignment changes the replication factor from " + originalReplicas.size() + " to "
                             + targetReplicas.size() + ", which the request does not allow");
         }
+        capacity.reserveAddedReplicas(targetReplicas.stream()
+                .filter(id -> !partition.replicas().contains(id))
+                .toList());
         partitions.writeChange(reassignment.partitionId(), createChange(partition, targetReplicas));
     }
 

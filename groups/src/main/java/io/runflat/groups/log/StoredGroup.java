@@ -23,6 +23,7 @@ public final class StoredGroup {
     private final NavigableMap<PartitionId, StoredOffset> offsets = new TreeMap<>();
     private Membership membership;
     private long heapBytes;
+    private @Nullable List<StoredOffset> offsetSnapshot;
 
     StoredGroup(String groupId) {
         membership = createInitialMembership(groupId);
@@ -44,6 +45,14 @@ public final class StoredGroup {
 
     public Collection<StoredOffset> getOffsets() {
         return Collections.unmodifiableCollection(offsets.values());
+    }
+
+    /** Returns an immutable copy, which callers share until the offsets change. */
+    public List<StoredOffset> getOffsetSnapshot() {
+        if (offsetSnapshot == null) {
+            offsetSnapshot = List.copyOf(offsets.values());
+        }
+        return offsetSnapshot;
     }
 
     public boolean isUnused() {
@@ -94,6 +103,7 @@ public final class StoredGroup {
     }
 
     void commitOffsets(OffsetCommit commit) {
+        offsetSnapshot = null;
         for (StoredOffset offset : commit.offsets()) {
             StoredOffset previous = offsets.put(offset.partitionId(), offset);
             heapBytes += HeapEstimates.estimateOffset(offset) - HeapEstimates.estimateOffset(previous);
@@ -114,6 +124,7 @@ public final class StoredGroup {
     }
 
     private void removeOffset(PartitionId partitionId) {
+        offsetSnapshot = null;
         heapBytes -= HeapEstimates.estimateOffset(offsets.remove(partitionId));
     }
 }

@@ -31,6 +31,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /** DescribeAcls, CreateAcls and DeleteAcls. */
 public final class AclApis implements ApiFamily {
+    private static final int ACL_COMPARISONS_PER_WEIGHT = 200;
+
     private final SecurityConfig config;
     private final Shards shards;
     private final ControllerChannel controller;
@@ -129,7 +131,9 @@ public final class AclApis implements ApiFamily {
             ErrorSink errors = (code, message) -> result.setErrorCode(code).setErrorMessage(message);
             errors.reportExceptions(() -> {
                 checkAuthorizationIsEnabled();
-                batch.addElement(AclConversions.parseFilter(filter), deletion -> {
+                // The controller compares each filter with every ACL.
+                long weight = shards.getImage().security().acls().getAcls().size() / ACL_COMPARISONS_PER_WEIGHT;
+                batch.addElement(AclConversions.parseFilter(filter), weight, deletion -> {
                     errors.setOutcome(deletion.outcome());
                     result.setMatchingAcls(deletion.deletedAcls().stream()
                             .map(AclConversions::convertAcl)

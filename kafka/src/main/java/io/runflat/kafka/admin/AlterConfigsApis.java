@@ -18,6 +18,7 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
@@ -141,6 +142,8 @@ public final class AlterConfigsApis implements ApiFamily {
             } else {
                 batch.addElement(
                         new AlterTopicConfigsRequest.Topic(topic.id(), alteration.changes(), replaceAll),
+                        topic.partitions().size()
+                                + countCharacters(topic, alteration) / ControllerBatch.CHARACTERS_PER_WEIGHT,
                         errors::setOutcome);
             }
         }
@@ -151,6 +154,15 @@ public final class AlterConfigsApis implements ApiFamily {
                         brokers -> new AlterBrokerConfigsRequest(brokers, validateOnly),
                         Outcome.Response::outcomes,
                         () -> context.sendResponse(response)));
+    }
+
+    /** The controller parses the topic's current settings together with the changes. */
+    private static long countCharacters(TopicInfo topic, Alteration alteration) {
+        return Stream.concat(
+                        topic.config().overrides().values().stream(),
+                        alteration.changes().stream().map(change -> change.name() + change.value()))
+                .mapToLong(String::length)
+                .sum();
     }
 
     /** The empty resource name selects the default of all brokers. */

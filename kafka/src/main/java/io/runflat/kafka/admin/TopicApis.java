@@ -102,7 +102,13 @@ public final class TopicApis implements ApiFamily {
             }
             CreateTopicsRequest.Topic element = convertTopic(topic, errors);
             if (element != null) {
-                batch.addElement(element, outcome -> {
+                long weight =
+                        Math.max(element.partitionCount(), element.assignments().size())
+                                + element.settings().values().stream()
+                                                .mapToLong(String::length)
+                                                .sum()
+                                        / ControllerBatch.CHARACTERS_PER_WEIGHT;
+                batch.addElement(element, weight, outcome -> {
                     errors.setOutcome(outcome.outcome());
                     CreateTopicsRequest.CreatedTopic created = outcome.topic();
                     if (created != null) {
@@ -143,7 +149,7 @@ public final class TopicApis implements ApiFamily {
                 errors.setInternalTopic();
             } else {
                 result.setName(topic.name()).setTopicId(TopicReference.convertToUuid(topic.id()));
-                batch.addElement(topic.id(), outcome -> {
+                batch.addElement(topic.id(), topic.partitions().size(), outcome -> {
                     errors.setOutcome(outcome);
                     if (outcome.isSuccess()) {
                         deletedIds.add(topic.id());
@@ -184,7 +190,9 @@ public final class TopicApis implements ApiFamily {
                                 .map(CreatePartitionsAssignment::brokerIds)
                                 .toList();
                 batch.addElement(
-                        new CreatePartitionsRequest.Topic(topic.id(), target.count(), assignments), errors::setOutcome);
+                        new CreatePartitionsRequest.Topic(topic.id(), target.count(), assignments),
+                        target.count(),
+                        errors::setOutcome);
             }
         }
         batch.sendRequest(

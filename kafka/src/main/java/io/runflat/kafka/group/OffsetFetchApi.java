@@ -73,7 +73,7 @@ final class OffsetFetchApi implements ApiFamily {
                 new MultiGroupRequest.Call<GroupOffsets>(
                         AclOperation.DESCRIBE,
                         (groupId, callback) -> coordinators.fetchOffsets(groupId, callback),
-                        result -> result.offsets().size(),
+                        GroupOffsets::offsetCount,
                         GroupOffsets::createFailure),
                 results -> {
                     List<OffsetFetchResponseGroup> responses = new ArrayList<>();

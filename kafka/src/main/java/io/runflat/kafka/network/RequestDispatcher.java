@@ -14,6 +14,9 @@ final class RequestDispatcher {
     /** 4,096 fields, which take well under a millisecond to decode. */
     private static final long MAX_INLINE_HEAP_BYTES = 1 << 20;
 
+    /** 131,072 fields. An event loop splits a Produce request by shard in one step. */
+    private static final long MAX_PRODUCE_HEAP_BYTES = 32 << 20;
+
     private final ClientConnection connection;
     private final ApiRegistry registry;
     private final ConnectionLimits limits;
@@ -123,7 +126,7 @@ final class RequestDispatcher {
         try {
             if (!budget.isExhausted()) {
                 DecodedRequest decoded = RequestDecoder.decodeRequest(
-                        frame, registry, connection.getSession(), RequestHeap.getMaxRequestBytes(budget));
+                        frame, registry, connection.getSession(), getMaxHeapBytes(requestClass, budget));
                 RequestHeap heap = new RequestHeap(budget);
                 if (heap.tryReserveBytes(decoded.heapBytes())) {
                     return () -> startRequest(frame, decoded, requestClass, heap, true);
@@ -141,6 +144,11 @@ final class RequestDispatcher {
                 waitForHeap(requestClass);
             }
         };
+    }
+
+    private static long getMaxHeapBytes(RequestClass requestClass, MemoryBudget budget) {
+        long limitBytes = RequestHeap.getMaxRequestBytes(budget);
+        return requestClass == RequestClass.PRODUCE ? Math.min(limitBytes, MAX_PRODUCE_HEAP_BYTES) : limitBytes;
     }
 
     private void waitForHeap(RequestClass requestClass) {

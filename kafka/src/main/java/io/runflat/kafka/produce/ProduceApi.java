@@ -8,7 +8,6 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.replication.Shards;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -17,11 +16,9 @@ public final class ProduceApi implements ApiFamily {
     private static final AttributeKey<ProducePipeline> PIPELINE = AttributeKey.valueOf(ProduceApi.class, "pipeline");
 
     private final Shards shards;
-    private final Executor decompressionExecutor;
 
-    public ProduceApi(Shards shards, Executor decompressionExecutor) {
+    public ProduceApi(Shards shards) {
         this.shards = shards;
-        this.decompressionExecutor = decompressionExecutor;
     }
 
     @Override
@@ -35,7 +32,7 @@ public final class ProduceApi implements ApiFamily {
         Attribute<ProducePipeline> pipeline =
                 inFlight.getConnection().getChannel().attr(PIPELINE);
         if (pipeline.get() == null) {
-            pipeline.set(new ProducePipeline(inFlight.getConnection(), shards, decompressionExecutor));
+            pipeline.set(new ProducePipeline(inFlight.getConnection(), shards));
         }
         pipeline.get().submitRequest(request, inFlight);
     }

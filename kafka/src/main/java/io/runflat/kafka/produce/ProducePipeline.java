@@ -11,7 +11,6 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -28,11 +27,11 @@ final class ProducePipeline {
     private final List<ValidationQueue> queues;
     private final UnresolvedRefusals unknownPartitions = new UnresolvedRefusals();
 
-    ProducePipeline(ClientConnection connection, Shards shards, Executor decompressionExecutor) {
+    ProducePipeline(ClientConnection connection, Shards shards) {
         this.connection = connection;
         this.shards = shards;
         this.queues = shards.getShards().stream()
-                .map(shard -> new ValidationQueue(shard, decompressionExecutor))
+                .map(shard -> new ValidationQueue(shard, connection.getWorkers()))
                 .toList();
     }
 
@@ -88,7 +87,11 @@ final class ProducePipeline {
             if (!append.isEmpty()) {
                 operation.addPart();
                 ValidationQueue queue = queues.get(shardIndex);
-                connection.runOnShard(queue.getShard(), () -> queue.addAppend(append));
+                if (shardIndex == ownIndex) {
+                    connection.runOnShard(queue.getShard(), () -> queue.addAppend(append));
+                } else {
+                    queue.submitAppend(append);
+                }
             }
         }
         operation.onPartAppended();

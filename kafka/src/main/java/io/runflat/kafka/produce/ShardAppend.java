@@ -28,6 +28,12 @@ final class ShardAppend {
     /** Above the clients' default request sizes. Checking the smallest records takes about as long as decompression. */
     private static final int MAX_INLINE_BATCH_BYTES = 2 << 20;
 
+    /** About ten milliseconds of validation, compressed or not. More goes to a bulk worker. */
+    private static final int MAX_WORKER_BYTES = 4 << 20;
+
+    /** The most batches that one task appends. */
+    private static final int SLICE_BATCH_COUNT = 512;
+
     private static final long MAX_DECOMPRESSED_BYTES = 512 << 20;
 
     /** Each compressed batch counts as at least this much, for the cost of opening its stream. */
@@ -39,6 +45,7 @@ final class ShardAppend {
     private final List<Batch> batches = new ArrayList<>();
     private int batchBytes;
     private int validatedCount;
+    private int appendedCount;
     private long decompressedBytes;
     private int completedCount;
     private int committedCount;
@@ -68,12 +75,25 @@ final class ShardAppend {
 
     /** Validates as much as an event loop can afford, and returns whether that was everything. */
     boolean tryValidateInline() {
-        if (batchBytes > MAX_INLINE_BATCH_BYTES) {
-            return false;
-        }
+        return batchBytes <= MAX_INLINE_BATCH_BYTES
+                && batches.size() <= SLICE_BATCH_COUNT
+                && tryValidate(MAX_INLINE_DECOMPRESSED_BYTES);
+    }
+
+    /** Validates as much as a worker can without delaying other connections, and returns whether that was everything. */
+    boolean tryValidateOnWorker() {
+        return batchBytes <= MAX_WORKER_BYTES && tryValidate(MAX_WORKER_BYTES);
+    }
+
+    /** Valid after validation. */
+    boolean isBulk() {
+        return Math.max(batchBytes, decompressedBytes) > MAX_WORKER_BYTES;
+    }
+
+    private boolean tryValidate(long maxDecompressedBytes) {
         try {
             for (; validatedCount < batches.size(); validatedCount++) {
-                batches.get(validatedCount).validateBatch(MAX_INLINE_DECOMPRESSED_BYTES - decompressedBytes);
+                batches.get(validatedCount).validateBatch(maxDecompressedBytes - decompressedBytes);
             }
             return true;
         } catch (DecompressionLimitException _) {
@@ -94,12 +114,20 @@ final class ShardAppend {
         }
     }
 
-    void appendBatches() {
-        appendTimeNanos = getNowNanos();
-        for (Batch batch : batches) {
-            batch.appendBatch();
+    /** Appends the next batches, and returns whether they were the last. */
+    boolean appendSlice() {
+        if (appendedCount == 0) {
+            appendTimeNanos = getNowNanos();
+        }
+        int endIndex = Math.min(batches.size(), appendedCount + SLICE_BATCH_COUNT);
+        while (appendedCount < endIndex) {
+            batches.get(appendedCount++).appendBatch();
+        }
+        if (appendedCount < batches.size()) {
+            return false;
         }
         operation.onPartAppended();
+        return true;
     }
 
     private void recordMetrics() {

@@ -3,6 +3,7 @@ package io.runflat.replication.shard;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.SlicedWork;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
@@ -28,14 +29,19 @@ import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the replicas of one event loop in line with the cluster image. */
 final class ReplicaShard implements Shard {
+    /** How many replicas are opened, or logs deleted, in one turn of the loop. */
+    private static final int SLICE_REPLICA_COUNT = 64;
+
     private final int index;
     private final int shardCount;
     private final ShardContext context;
@@ -47,6 +53,10 @@ final class ReplicaShard implements Shard {
     private final FollowerSessions followerSessions;
     private final PositionReporter positionReporter;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
+    /** Opens replicas and deletes logs. Each step follows the image of the time at which it runs. */
+    private final SlicedWork pendingChanges;
+
+    private final Set<PartitionId> pendingIds = new HashSet<>();
     private final List<Consumer<Partition>> replicaListeners = new ArrayList<>();
 
     ReplicaShard(
@@ -69,6 +79,7 @@ final class ReplicaShard implements Shard {
         EventLoop loop = context.getLoop();
         transport.registerService(
                 ForwardingMessages.getServiceName(index), loop, connection -> new ForwardingService(this, connection));
+        this.pendingChanges = new SlicedWork(loop, SLICE_REPLICA_COUNT, followerSessions::onImageApplied);
         for (SessionKind kind : SessionKind.values()) {
             transport.registerService(
                     kind.getServiceName(index),
@@ -113,7 +124,14 @@ final class ReplicaShard implements Shard {
             }
         }
         if (replicasRemoved) {
-            logs.deleteLogs(partitionId -> !isAssigned(image.findPartition(partitionId)));
+            logs.listPartitions().stream()
+                    .filter(partitionId -> !isAssigned(image.findPartition(partitionId)))
+                    .forEach(this::scheduleChange);
+        }
+        if (previous == ClusterImage.EMPTY) {
+            pendingChanges.finishSteps();
+        } else {
+            pendingChanges.startSteps();
         }
         logs.releaseQuarantinedFiles(image);
         if (BrokerChanges.affectReplication(previous, image)) {
@@ -153,13 +171,39 @@ final class ReplicaShard implements Shard {
         if (existing != null) {
             existing.applyTopic(topic);
             logs.deleteObsoleteCopies(existing.getState());
+        } else {
+            scheduleChange(partitionId);
+        }
+    }
+
+    private void scheduleChange(PartitionId partitionId) {
+        if (pendingIds.add(partitionId)) {
+            pendingChanges.addStep(() -> applyChange(partitionId));
+        }
+    }
+
+    private void applyChange(PartitionId partitionId) {
+        pendingIds.remove(partitionId);
+        if (!context.isCurrentIncarnation()) {
             return;
         }
+        TopicInfo topic = context.getImage().topics().get(partitionId.topicId());
+        if (topic != null && isAssigned(context.getImage().findPartition(partitionId))) {
+            openReplica(topic, partitionId);
+        } else {
+            logs.deleteLogs(partitionId);
+        }
+    }
+
+    private void openReplica(TopicInfo topic, PartitionId partitionId) {
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
             Replica replica = new Replica(state, proposals, leaderSessions, followerSessions, repairs, forwarder);
             replicas.put(partitionId, replica);
             replicaListeners.forEach(listener -> listener.accept(replica));
+            if (state.getInfo().recovering()) {
+                positionReporter.startReporting();
+            }
         }
     }
 

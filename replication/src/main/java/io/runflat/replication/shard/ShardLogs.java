@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,12 +69,22 @@ final class ShardLogs {
         }
     }
 
-    void deleteLogs(Predicate<PartitionId> condition) {
+    /** Includes the logs that no replica uses. */
+    List<PartitionId> listPartitions() {
+        return directories.stream()
+                .flatMap(directory -> directory.getLogStore(shardIndex).getLogs().stream())
+                .map(PartitionLog::getPartitionId)
+                .toList();
+    }
+
+    /** Deletes the partition's log in every directory. */
+    void deleteLogs(PartitionId partitionId) {
         for (DataDirectory directory : directories) {
             LogStore store = directory.getLogStore(shardIndex);
-            store.getLogs().stream()
-                    .filter(log -> condition.test(log.getPartitionId()))
-                    .forEach(store::deleteLog);
+            PartitionLog log = store.findLog(partitionId);
+            if (log != null) {
+                store.deleteLog(log);
+            }
         }
     }
 

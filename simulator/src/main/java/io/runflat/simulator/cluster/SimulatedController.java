@@ -26,7 +26,8 @@ public final class SimulatedController extends SimulatedMachine {
                 cluster.getConfig().autoLeaderRebalance(),
                 ControllerConfig.DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 cluster.getConfig().witnessIntervalMs(),
-                cluster.getConfig().substitutes());
+                cluster.getConfig().substitutes(),
+                ControllerConfig.DEFAULT_HEAP_BYTES);
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,

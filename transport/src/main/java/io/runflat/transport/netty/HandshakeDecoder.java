@@ -40,6 +40,7 @@ final class HandshakeDecoder extends ByteToMessageDecoder {
 
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
+        UnidentifiedConnections.markIdentified(context.channel());
         if (timeout != null) {
             timeout.cancel(false);
         }

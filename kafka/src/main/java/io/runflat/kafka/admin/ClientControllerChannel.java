@@ -1,0 +1,33 @@
+package io.runflat.kafka.admin;
+
+import io.runflat.common.EventLoop;
+import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/** Limits the controller requests that clients cause, so that they leave room for the broker's own. Thread-safe. */
+public final class ClientControllerChannel implements ControllerChannel {
+    private static final int MAX_PENDING_COUNT = 1_000;
+
+    private final ControllerChannel controller;
+    private final Semaphore permits = new Semaphore(MAX_PENDING_COUNT);
+
+    public ClientControllerChannel(ControllerChannel controller) {
+        this.controller = controller;
+    }
+
+    @Override
+    public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+        if (!permits.tryAcquire()) {
+            R refusal = request.createErrorResponse(ControllerError.THROTTLING_QUOTA_EXCEEDED);
+            callbackLoop.execute(() -> callback.accept(refusal));
+            return;
+        }
+        controller.send(request, timeoutMs, callbackLoop, response -> {
+            permits.release();
+            callback.accept(response);
+        });
+    }
+}

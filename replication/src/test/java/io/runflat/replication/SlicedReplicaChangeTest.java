@@ -1,0 +1,38 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SlicedReplicaChangeTest {
+    private static final int PARTITION_COUNT = 500;
+
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void opensManyReplicasOverSeveralTurnsAndReplicatesThem() {
+        cluster.partitionCount = PARTITION_COUNT;
+        cluster.sendImage();
+        cluster.waitUntil(() -> countLogs(1) > 1);
+
+        assertThat(countLogs(1)).isLessThan(PARTITION_COUNT);
+        cluster.waitUntil(() -> countLogs(1) == PARTITION_COUNT);
+        cluster.getBroker(1).selectPartition(PARTITION_COUNT - 1);
+        cluster.commitValues(7);
+    }
+
+    @Test
+    void opensNoReplicaOfATopicThatIsDeletedMeanwhile() {
+        cluster.partitionCount = PARTITION_COUNT;
+        cluster.sendImage();
+        cluster.topicDeleted = true;
+        cluster.publishImage();
+
+        assertThat(List.of(1, 2, 3)).map(this::countLogs).containsOnly(0);
+    }
+
+    private int countLogs(int brokerId) {
+        return cluster.getBroker(brokerId).directory.getLogStore(0).getLogs().size();
+    }
+}
