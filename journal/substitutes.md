@@ -40,6 +40,18 @@ count for all conditions, two degraded disks would have denied a substitute to a
 those that are at least as bad. Outages past the grace period do not count: two brokers that are dead for good must not switch
 the feature off.
 
+## The cost of a pass
+
+The policy first ran over all affected partitions at every change of a broker and every 250 ms. That is quadratic when many brokers
+fail. Passes now get rarer with their size, and are not immediate beyond 25,000 partitions. These are the CPU times of one run
+each, of a whole simulated cluster with 30 brokers and 60,000 partitions, on a busy machine:
+
+| Event | No passes | First version | Now |
+|---|---|---|---|
+| A rack of 10 brokers crashes | 1.8 s | 4.3 s | 2.3 s |
+| The other 20 crash | 0.7 s | 3.8 s | 1.0 s |
+| 5 s with all down | 0.3 s | 2.2 s | 0.6 s |
+
 ## Racks
 
 Taking any free broker would protect more partitions, such as those of a failed rack. But a commit could then be on two disks of

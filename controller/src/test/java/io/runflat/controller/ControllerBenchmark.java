@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.protocol.AlterPartitionsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
@@ -32,7 +33,7 @@ class ControllerBenchmark {
     private static final int BROKER_COUNT = 200;
     private static final int PARTITION_COUNT = 60_000;
 
-    private final TestCluster cluster = new TestCluster(BROKER_COUNT);
+    private final TestCluster cluster = new TestCluster(BROKER_COUNT, SubstituteConfig.DEFAULT, _ -> null, _ -> {});
 
     @Test
     void measureLargeCluster() {

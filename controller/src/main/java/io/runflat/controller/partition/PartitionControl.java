@@ -116,7 +116,7 @@ public final class PartitionControl {
 
     /** Called after the broker's condition changed. Substitutes come first, so that a stopping replica waits for its own. */
     public void reconcileBroker(int brokerId) {
-        substitutes.reconcilePartitions();
+        substitutes.handleBrokerChange();
         state.forEachPartition((partitionId, partition) -> {
             if (partition.isr().contains(brokerId)) {
                 writeChange(partitionId, new PartitionChange(partition));

@@ -18,7 +18,13 @@ import org.slf4j.LoggerFactory;
 /** Applies the {@link SubstitutePolicy} when a broker's condition changes, and periodically while it has work. */
 final class SubstituteControl {
     private static final Logger LOG = LoggerFactory.getLogger(SubstituteControl.class);
-    private static final long PASS_INTERVAL_MS = 250;
+    private static final long MIN_PASS_INTERVAL_MS = 250;
+
+    /** A pass takes about 2 microseconds per affected partition, so passes use less than a tenth of the loop's time. */
+    private static final int PARTITIONS_PER_INTERVAL_MS = 40;
+
+    /** Beyond this, as when a rack fails, the changes of many brokers share the next periodic pass. */
+    private static final int MAX_IMMEDIATE_PARTITION_COUNT = 25_000;
 
     private final SubstituteConfig config;
     private final MetadataState state;
@@ -27,6 +33,7 @@ final class SubstituteControl {
     private final ReplicaOutages outages;
     private boolean mayHaveSubstitutes = true;
     private Set<Integer> replacedBrokerIds = Set.of();
+    private int affectedPartitionCount;
     private long passAgeMs;
 
     SubstituteControl(
@@ -43,21 +50,30 @@ final class SubstituteControl {
 
     void advanceTime(long elapsedMs) {
         passAgeMs += elapsedMs;
-        if (passAgeMs >= PASS_INTERVAL_MS) {
+        if (passAgeMs >= Math.max(MIN_PASS_INTERVAL_MS, affectedPartitionCount / PARTITIONS_PER_INTERVAL_MS)) {
             reconcilePartitions();
         }
     }
 
-    void reconcilePartitions() {
+    void handleBrokerChange() {
+        if (affectedPartitionCount <= MAX_IMMEDIATE_PARTITION_COUNT) {
+            reconcilePartitions();
+        }
+    }
+
+    private void reconcilePartitions() {
         outages.advanceTime(passAgeMs);
         passAgeMs = 0;
         Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
+        affectedPartitionCount = partitions.size();
         mayHaveSubstitutes = !partitions.isEmpty();
         SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, leadership, partitions.values());
         partitions.forEach((partitionId, partition) -> {
             PartitionChange change = new PartitionChange(partition);
             policy.applyPolicy(change);
-            changeWriter.accept(partitionId, change);
+            if (change.hasChanges()) {
+                changeWriter.accept(partitionId, change);
+            }
         });
         logReplacements(policy.getReplacedBrokerIds());
     }
