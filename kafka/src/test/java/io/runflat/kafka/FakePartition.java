@@ -30,6 +30,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     final NavigableMap<Integer, Long> epochStartOffsets = new TreeMap<>(Map.of(TestBroker.LEADER_EPOCH, 0L));
     PartitionError appendError = PartitionError.NONE;
     boolean autoCommit = true;
+    String followerReadRack;
 
     private final Shard shard;
     private final List<Runnable> acknowledgments = new ArrayList<>();
@@ -57,6 +58,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     protected void deliverBatches(List<ByteBuf> selected, BatchSink sink) {
         selected.forEach(
                 batch -> sink.acceptBatches(batch, 0, batch.readableBytes(), RecordBatches.getEndOffset(batch, 0)));
+    }
+
+    @Override
+    public boolean canServeFollowerReads(String clientRack) {
+        return clientRack.equals(followerReadRack);
     }
 
     @Override

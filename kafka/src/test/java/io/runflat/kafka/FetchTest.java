@@ -245,6 +245,26 @@ class FetchTest {
     }
 
     @Test
+    void followerServesCommittedRecordsOfItsRackAndNeverResetsAPosition() {
+        addBatches(0, 10, 10);
+        partition.autoCommit = false;
+        addBatches(0, 10);
+        partition.startOffset = 1;
+        broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH);
+        partition.followerReadRack = "a";
+
+        assertThat(listOffsets(fetchFromRack("a", 1))).containsExactly(1L);
+        assertThat(getError(fetchFromRack("a", 3))).isEqualTo(Errors.NONE);
+        assertThat(List.of(fetchFromRack("a", 0), fetchFromRack("a", 4), fetchFromRack("b", 1), fetchFromRack("", 1)))
+                .extracting(result -> getError(result))
+                .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    private PartitionData fetchFromRack(String rack, long offset) {
+        return sendFetch(createFetch(topic, createPosition(0, offset)).setRackId(rack), 18).getFirst();
+    }
+
+    @Test
     void waitsForAnExpectedLeadership() {
         addBatches(0, 10);
         broker.setLeader(topic, 0, 2, 5);
