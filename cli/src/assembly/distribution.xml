@@ -26,6 +26,10 @@
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <!-- The docs link to these. -->
+        <include>journal/**</include>
+        <include>spec/README.md</include>
+        <include>tools/mutations.toml</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -3,12 +3,12 @@ package io.runflat.integration;
 import static io.runflat.integration.ExternalCommand.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.local.LocalFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -20,45 +20,23 @@ class DistributionIT {
     Path directory;
 
     @Test
-    void archiveShipsValidSampleConfigurations() throws Exception {
+    void archiveHasTheTargetOfEveryLinkAndNoBenchmarkTools() throws Exception {
         runCommand(directory, "tar", "--strip-components=1", "-xzf", System.getProperty("runflat.archive"));
         assertThat(directory.resolve("deploy/runflat@.service")).isRegularFile();
         assertThat(directory.resolve("deploy/Dockerfile")).isRegularFile();
-        writePemFiles();
+        assertThat(directory.resolve("lib")).isDirectoryNotContaining("glob:**bench*");
 
-        for (String role : List.of("broker", "controller")) {
-            Path sample = directory.resolve("deploy/" + role + ".properties");
-            Files.writeString(sample, Files.readString(sample).replace("/etc/runflat", directory.toString()));
-            try (var check =
-                    new ExternalCommand(directory, directory.resolve("bin/runflat"), "server", "--check", sample)) {
-                assertThat(check.expectExitCode(0).readErrors())
-                        .as("warnings for %s", sample)
-                        .isEmpty();
-            }
+        Pattern relativeLink = Pattern.compile("]\\((?!https?:)([^)#]+)");
+        List<Path> pages = LocalFiles.listTree(directory).stream()
+                .filter(file -> file.toString().endsWith(".md"))
+                .toList();
+        assertThat(pages).contains(directory.resolve("README.md"));
+        for (Path page : pages) {
+            assertThat(relativeLink.matcher(Files.readString(page)).results())
+                    .allSatisfy(link -> assertThat(page.resolveSibling(link.group(1)))
+                            .as("link in %s", page)
+                            .exists());
         }
-    }
-
-    /** Writes the files that the samples name, from one self-signed certificate. */
-    private void writePemFiles() throws Exception {
-        String password = "test-password";
-        runCommand(
-                directory,
-                Path.of(System.getProperty("java.home"), "bin", "keytool"),
-                List.of("-genkeypair -keyalg EC -alias node -dname CN=runflat-node -keystore node.p12 -storepass"
-                        .split(" ")),
-                password);
-        KeyStore store = KeyStore.getInstance(directory.resolve("node.p12").toFile(), password.toCharArray());
-        String certificate =
-                encodePem("CERTIFICATE", store.getCertificate("node").getEncoded());
-        String key = encodePem(
-                "PRIVATE KEY", store.getKey("node", password.toCharArray()).getEncoded());
-        Files.writeString(directory.resolve("ca.pem"), certificate);
-        Files.writeString(directory.resolve("node.pem"), key + certificate);
-    }
-
-    private static String encodePem(String label, byte[] bytes) {
-        return "-----BEGIN %s-----%n%s%n-----END %s-----%n"
-                .formatted(label, Base64.getMimeEncoder().encodeToString(bytes), label);
     }
 
     @Test

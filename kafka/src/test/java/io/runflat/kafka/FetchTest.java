@@ -261,7 +261,8 @@ class FetchTest {
     }
 
     private PartitionData fetchFromRack(String rack, long offset) {
-        return sendFetch(createFetch(topic, createPosition(0, offset)).setRackId(rack), 18).getFirst();
+        return sendFetch(createFetch(topic, createPosition(0, offset)).setRackId(rack), 18)
+                .getFirst();
     }
 
     @Test

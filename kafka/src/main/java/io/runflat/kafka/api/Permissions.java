@@ -11,6 +11,7 @@ import static io.runflat.metadata.security.AclOperation.IDEMPOTENT_WRITE;
 import static io.runflat.metadata.security.AclOperation.READ;
 import static io.runflat.metadata.security.AclOperation.WRITE;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
@@ -77,8 +78,21 @@ public final class Permissions {
         return checkOperation(getClusterOperations(), operation, ResourceType.CLUSTER, ResourcePattern.CLUSTER_NAME);
     }
 
+    /** Unlike the {@code isAllowed} methods, this and the next two record no denial. They filter listings and test alternatives. */
+    public boolean hasTopicOperation(AclOperation operation, String topicName) {
+        return (getTopicOperations(topicName) & operation.getBit()) != 0;
+    }
+
+    public boolean hasGroupOperation(AclOperation operation, String groupId) {
+        return (getGroupOperations(groupId) & operation.getBit()) != 0;
+    }
+
+    public boolean hasClusterOperation(AclOperation operation) {
+        return (getClusterOperations() & operation.getBit()) != 0;
+    }
+
     public boolean isCreationAllowed(String topicName) {
-        return isAllowedOnTopic(CREATE, topicName) || isAllowedOnCluster(CREATE);
+        return hasClusterOperation(CREATE) || isAllowedOnTopic(CREATE, topicName);
     }
 
     /**
@@ -120,7 +134,8 @@ public final class Permissions {
     private boolean checkOperation(int allowedOperations, AclOperation operation, ResourceType type, String name) {
         boolean isAllowed = (allowedOperations & operation.getBit()) != 0;
         if (!isAllowed) {
-            LOG.debug("Denied {} on {} {} to {} from {}", operation, type, name, principal, host);
+            CodeProbes.recordHit("kafka.authorization_denied");
+            LOG.info("Denied {} on {} {} to {} from {}", operation, type, name, principal, host);
         }
         return isAllowed;
     }

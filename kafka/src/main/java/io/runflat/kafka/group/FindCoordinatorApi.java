@@ -56,7 +56,7 @@ final class FindCoordinatorApi implements ApiFamily {
         }
         Permissions permissions = context.getPermissions();
         List<String> allowedKeys = keys.stream()
-                .filter(key -> permissions.isAllowedOnGroup(AclOperation.DESCRIBE, key))
+                .filter(key -> permissions.hasGroupOperation(AclOperation.DESCRIBE, key))
                 .toList();
         Consumer<List<CoordinatorLookup>> respond = lookups -> context.buildResponse(keys.size(), () -> {
             Iterator<CoordinatorLookup> remainingLookups = lookups.iterator();

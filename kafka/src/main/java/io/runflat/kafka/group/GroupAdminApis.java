@@ -128,7 +128,7 @@ final class GroupAdminApis implements ApiFamily {
     /** Omits a group whose names cannot be encoded, which earlier releases accepted, so that the others stay visible. */
     private static ListGroupsResponseData createListResponse(
             ListGroupsRequestData request, Permissions permissions, GroupListing listing) {
-        boolean listsAll = permissions.isAllowedOnCluster(AclOperation.DESCRIBE);
+        boolean listsAll = permissions.hasClusterOperation(AclOperation.DESCRIBE);
         Set<GroupState> states = Arrays.stream(GroupState.values())
                 .filter(state -> matchesFilter(request.statesFilter(), getStateName(state))
                         && matchesFilter(request.typesFilter(), GROUP_TYPE))
@@ -139,7 +139,7 @@ final class GroupAdminApis implements ApiFamily {
                         .filter(group -> states.contains(group.state())
                                 && ProtocolStrings.isEncodable(group.groupId())
                                 && ProtocolStrings.isEncodable(group.protocolType())
-                                && (listsAll || permissions.isAllowedOnGroup(AclOperation.DESCRIBE, group.groupId())))
+                                && (listsAll || permissions.hasGroupOperation(AclOperation.DESCRIBE, group.groupId())))
                         .map(group -> new ListedGroup()
                                 .setGroupId(group.groupId())
                                 .setProtocolType(group.protocolType())

@@ -158,7 +158,7 @@ public final class MetadataApis implements ApiFamily {
         TopicDescriber describer = new TopicDescriber(image, brokers);
         if (selectsAllTopics(request, context)) {
             image.topicsByName().values().stream()
-                    .filter(topic -> permissions.isAllowedOnTopic(AclOperation.DESCRIBE, topic.name()))
+                    .filter(topic -> permissions.hasTopicOperation(AclOperation.DESCRIBE, topic.name()))
                     .forEach(topic -> response.topics().add(describer.describeTopic(topic)));
         } else {
             for (TopicReference reference : listTopics(request)) {
@@ -204,7 +204,7 @@ public final class MetadataApis implements ApiFamily {
     }
 
     private static boolean isCreationAllowed(TopicReference topic, Permissions permissions) {
-        return permissions.isAllowedOnTopic(AclOperation.DESCRIBE, topic.name())
+        return permissions.hasTopicOperation(AclOperation.DESCRIBE, topic.name())
                 && permissions.isCreationAllowed(topic.name());
     }
 

@@ -71,8 +71,8 @@ public final class ProducerIdApi implements ApiFamily {
     private static boolean isAllowed(InitProducerIdRequestData request, Permissions permissions) {
         // A transactional producer is refused in any case, with its own error.
         return request.transactionalId() != null
-                || permissions.isAllowedOnCluster(AclOperation.IDEMPOTENT_WRITE)
-                || permissions.isAllowedOnAnyTopic(AclOperation.WRITE);
+                || permissions.isAllowedOnAnyTopic(AclOperation.WRITE)
+                || permissions.isAllowedOnCluster(AclOperation.IDEMPOTENT_WRITE);
     }
 
     private void initProducerId(InitProducerIdRequestData request, RequestContext context) {

@@ -55,6 +55,7 @@ enum Metric {
     PRODUCE_ERRORS_TOTAL(BROKER, COUNTER, "Batches that were answered with an error.", "error"),
     PRODUCED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of acknowledged batches."),
     FETCHED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of batches in Fetch responses."),
+    AUTHORIZATION_DENIALS_TOTAL(BROKER, COUNTER, "Operations that the ACLs denied. Each is also logged."),
     CLIENT_CONNECTIONS(BROKER, GAUGE, "Open client connections."),
     QUEUE_USED_BYTES(BROKER, GAUGE, "Memory of unprocessed `requests` and unsent `responses`.", "queue"),
     QUEUE_LIMIT_BYTES(BROKER, GAUGE, "`queued.max.request.bytes` and `queued.max.response.bytes`.", "queue"),
