@@ -124,6 +124,22 @@ class BrokerRecoveryIT {
     }
 
     @Test
+    void endOffsetsAreKnownAfterARestartOnFullDisks() throws Exception {
+        CheckedTopic topic = new CheckedTopic(cluster, "full-restart");
+        topic.appendValues(100, 0);
+        cluster.getBrokerIds().forEach(id -> cluster.writeFaults(id, Map.of("disk", "full")));
+        try {
+            cluster.getBrokerIds().forEach(cluster::stopNode);
+            cluster.startNodes(cluster.getBrokerIds());
+
+            topic.assertLogHasAcknowledgedValues();
+        } finally {
+            cluster.getBrokerIds().forEach(cluster::clearFaults);
+        }
+        topic.waitUntilFullyReplicated();
+    }
+
+    @Test
     void leaderRefusesWritesWhileBothFollowersAreDown() throws Exception {
         CheckedTopic topic = new CheckedTopic(cluster, "alone");
         topic.appendValues(100, 0);

@@ -13,7 +13,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
 
     /**
      * @param budgetBytes the limit for log tails and the cold cache together
-     * @param minChunkBytes the first allocation of a log
+     * @param minChunkBytes the first allocation of a log, and the unit of all allocations
      * @param maxChunkBytes the largest allocation that holds several batches
      * @param maxProducerCount above this many pairs of a producer and a log on the heap, idle producers expire early
      */
@@ -152,7 +152,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
         return new StorageConfig(
                 new Memory(
                         Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB),
-                        2 * KIB,
+                        4 * KIB,
                         128 * KIB,
                         DEFAULT_MAX_PRODUCER_COUNT),
                 new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),

@@ -41,11 +41,14 @@ public final class MemoryBudget {
         return pinnedBytes.get() + sizeBytes <= config.budgetBytes() / 4 * 5;
     }
 
-    public Chunk allocateChunk(int capacityBytes, long baseOffset) {
-        return new Chunk(allocateBuffer(capacityBytes), baseOffset);
+    public Chunk allocateChunk(int minCapacityBytes, long baseOffset) {
+        return new Chunk(allocateBuffer(minCapacityBytes), baseOffset);
     }
 
-    ByteBuf allocateBuffer(int capacityBytes) {
+    /** The capacity is one of eight sizes per power of two, so that the allocator can reuse the buffer. */
+    ByteBuf allocateBuffer(int minCapacityBytes) {
+        int unitBytes = Math.max(config.minChunkBytes(), Integer.highestOneBit(minCapacityBytes) / 8);
+        int capacityBytes = Math.ceilDiv(minCapacityBytes, unitBytes) * unitBytes;
         return allocator.buffer(capacityBytes, capacityBytes);
     }
 

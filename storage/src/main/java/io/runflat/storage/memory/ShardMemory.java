@@ -84,9 +84,9 @@ public final class ShardMemory {
     }
 
     TailChunk allocateChunk(LogTail tail, int capacityBytes, long baseOffset, long logicalPosition) {
-        budget.addPinnedBytes(capacityBytes);
-        evictExcess();
         TailChunk chunk = new TailChunk(budget.allocateChunk(capacityBytes, baseOffset), tail, logicalPosition);
+        budget.addPinnedBytes(chunk.chunk.getCapacityBytes());
+        evictExcess();
         pinnedChunks.add(chunk);
         return chunk;
     }

@@ -1,0 +1,64 @@
+package io.runflat.storage.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class PageAllocatorTest {
+    private static final int LIVE_BYTES = 32 << 20;
+    private static final int SPARE_BYTES = 2 << 20;
+    private static final int PAGE_BYTES = NativePages.PAGE_BYTES;
+
+    private final ByteBufAllocator allocator = PageAllocator.createAllocator(SPARE_BYTES);
+
+    /** A few long-lived small buffers between the others are what makes a general pool grow. */
+    @Test
+    void residentMemoryStaysBoundedWhileTheSizesChange() {
+        SplittableRandom random = new SplittableRandom(1);
+        Queue<ByteBuf> buffers = new ArrayDeque<>();
+        Set<Long> pageAddresses = new HashSet<>();
+        long liveBytes = 0;
+        for (int maxPageCount : new int[] {1, 8, 2, 200, 30, 1}) {
+            for (long allocatedBytes = 0; allocatedBytes < 2L * LIVE_BYTES; ) {
+                int sizeBytes = random.nextInt(1, maxPageCount + 1) * PAGE_BYTES;
+                ByteBuf buffer = allocator.buffer(sizeBytes, sizeBytes);
+                for (int index = 0; index < sizeBytes; index += PAGE_BYTES) {
+                    buffer.setLong(index, System.identityHashCode(buffer));
+                    pageAddresses.add(buffer.memoryAddress() + index);
+                }
+                allocatedBytes += sizeBytes;
+                liveBytes += sizeBytes;
+                if (sizeBytes > PAGE_BYTES || random.nextInt(100) > 0) {
+                    buffers.add(buffer);
+                }
+                while (liveBytes > LIVE_BYTES) {
+                    ByteBuf oldest = buffers.remove();
+                    assertThat(oldest.getLong(oldest.capacity() - PAGE_BYTES)).isEqualTo(System.identityHashCode(oldest));
+                    liveBytes -= oldest.capacity();
+                    oldest.release();
+                }
+            }
+            assertThat(countWrittenPages(pageAddresses) * PAGE_BYTES).isBetween(liveBytes, liveBytes + SPARE_BYTES);
+        }
+        assertThat((long) pageAddresses.size() * PAGE_BYTES).isGreaterThan(3L * LIVE_BYTES);
+    }
+
+    /** A page that the kernel has taken back reads as zeros. */
+    @SuppressWarnings("restricted")
+    private static long countWrittenPages(Set<Long> pageAddresses) {
+        return pageAddresses.stream()
+                .filter(address -> MemorySegment.ofAddress(address).reinterpret(Long.BYTES).get(ValueLayout.JAVA_LONG, 0) != 0)
+                .count();
+    }
+}
