@@ -60,7 +60,8 @@ public interface PartitionLog {
 
     /**
      * Returns whether {@code sizeBytes} more would exceed this log's share of memory for uncommitted data. A leader checks
-     * this besides {@link LogStore#hasCapacity}, so that a partition that cannot commit leaves memory for the others.
+     * this besides {@link LogStore#hasCapacity}, so that a partition that cannot commit leaves memory for the others, and checkpoints
+     * copy little.
      */
     boolean exceedsUncommittedLimit(int sizeBytes);
 

@@ -54,11 +54,22 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      * @param maxFrameBytes the largest single write
      */
     public record Wal(int fileBytes, int maxFileCount, int maxFrameBytes, long minCommitIntervalNanos) {
+        /** The live share of the normal file count at which a checkpoint starts. */
+        public static final double CHECKPOINT_FRACTION = 0.4;
+
+        /** A checkpoint of thousands of busy logs can outlast this many files. Only then does the WAL grow to its maximum. */
+        public static final int MAX_NORMAL_FILE_COUNT = 64;
+
         public Wal {
             requireBlockMultiple("fileBytes", fileBytes);
             requireBlockMultiple("maxFrameBytes", maxFrameBytes);
             requireAtLeast("maxFileCount", maxFileCount, 4);
             requireAtLeast("minCommitIntervalNanos", minCommitIntervalNanos, 0);
+        }
+
+        /** Each checkpoint copies all uncommitted data, so that stays below half of what the WAL takes between two. */
+        public long getUncommittedLimitBytes() {
+            return (long) (CHECKPOINT_FRACTION / 2 * Math.min(maxFileCount, MAX_NORMAL_FILE_COUNT) * fileBytes);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.storage;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -47,6 +48,25 @@ final class ResourceUsageTest {
         storage.assertLogEndsWith(storage.findLog(0), uncommitted);
         storage.assertLogEndsWith(storage.findLog(1), others);
         assertThat(storage.findLog(0).getCommittedOffset()).isZero();
+    }
+
+    @Test
+    void checkpointsCopyLessUncommittedDataThanTheWalTakes() throws IOException {
+        storage.config = storage.config.withMemoryBudget(8 << 20);
+        storage.startDirectory();
+        List<PartitionLog> overloadedLogs = IntStream.range(1, 17).mapToObj(storage::createLog).toList();
+        for (int round = 0; round < 1_000; round++) {
+            overloadedLogs.stream().filter(log -> !log.exceedsUncommittedLimit(300)).forEach(log -> storage.appendBatch(log, 300));
+        }
+        PartitionLog log = storage.createLog(0);
+        for (int count = 0; count < 10; count++) {
+            assertThat(log.exceedsUncommittedLimit(300)).isFalse();
+            storage.appendBatch(log, 300);
+        }
+        storage.appendCommittedBatches(log, 200, 300);
+
+        long walBytesPerCheckpoint = (long) (StorageConfig.Wal.CHECKPOINT_FRACTION * storage.config.wal().maxFileCount() * storage.config.wal().fileBytes());
+        assertThat(storage.fileSystem.getFileSize(SimulatedStorage.PATH.resolve("checkpoint"))).isBetween(walBytesPerCheckpoint / 4, walBytesPerCheckpoint * 2 / 3);
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class LogTail {
     private long flushedPosition;
     private long committedPosition;
     private long endPosition;
+    private long publishedUncommittedBytes;
     private long lastFlushBytes;
 
     /** No offset at or above this one was skipped. */
@@ -80,6 +81,7 @@ public final class LogTail {
         target.chunk.appendBatch(source, index, length);
         endOffset = target.chunk.getEndOffset();
         endPosition += length;
+        publishUncommittedBytes();
         return target;
     }
 
@@ -147,6 +149,7 @@ public final class LogTail {
         long position = findLogicalPosition(offset);
         memory.addFlushableBytes(position - committedPosition);
         committedPosition = position;
+        publishUncommittedBytes();
         committedOffset = offset;
     }
 
@@ -172,6 +175,7 @@ public final class LogTail {
             return;
         }
         endPosition = findLogicalPosition(offset);
+        publishUncommittedBytes();
         endOffset = offset;
         // WAL entries in flight still refer to the truncated bytes, so appends continue in a new chunk.
         writableChunk = null;
@@ -200,6 +204,7 @@ public final class LogTail {
         flushedPosition = 0;
         committedPosition = 0;
         endPosition = 0;
+        publishUncommittedBytes();
     }
 
     /** Pins the batches from the flushed offset to {@code limitOffset}: at most {@code maxBytes}, but at least one. */
@@ -233,6 +238,11 @@ public final class LogTail {
             chunks.subList(0, firstIndex).clear();
             firstIndex = 0;
         }
+    }
+
+    private void publishUncommittedBytes() {
+        memory.changeUncommittedBytes(publishedUncommittedBytes, getUncommittedBytes());
+        publishedUncommittedBytes = getUncommittedBytes();
     }
 
     private void discardChunk(TailChunk chunk) {

@@ -17,6 +17,8 @@ public final class ShardMemory {
     private final SequencedSet<TailChunk> cachedChunks = new LinkedHashSet<>();
     private long cachedBytes;
     private long flushableBytes;
+    private long uncommittedBytes;
+    private int uncommittedLogCount;
 
     public ShardMemory(MemoryBudget budget) {
         this.budget = budget;
@@ -29,6 +31,14 @@ public final class ShardMemory {
     /** The size of the committed batches that are not in segments. */
     public long getFlushableBytes() {
         return flushableBytes;
+    }
+
+    /**
+     * Returns whether the shard's uncommitted data is above {@code limitBytes}, and a log with {@code logBytes} of it is above
+     * an equal share. Logs that cannot commit therefore do not stop the others.
+     */
+    public boolean exceedsUncommittedShare(long logBytes, long limitBytes) {
+        return uncommittedBytes > limitBytes && logBytes > limitBytes / uncommittedLogCount;
     }
 
     public void pinChunk(TailChunk chunk) {
@@ -98,6 +108,11 @@ public final class ShardMemory {
             cachedBytes -= chunk.chunk.getCapacityBytes();
             chunk.chunk.releaseBuffer();
         }
+    }
+
+    void changeUncommittedBytes(long oldLogBytes, long newLogBytes) {
+        uncommittedBytes += newLogBytes - oldLogBytes;
+        uncommittedLogCount += Long.signum(newLogBytes) - Long.signum(oldLogBytes);
     }
 
     void addFlushableBytes(long byteCount) {

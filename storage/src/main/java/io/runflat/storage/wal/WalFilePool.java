@@ -1,5 +1,6 @@
 package io.runflat.storage.wal;
 
+import io.runflat.storage.StorageConfig;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WalFilePool {
     private static final int MIN_SPARE_FILE_COUNT = 8;
-
-    /** A checkpoint of thousands of busy logs can outlast this many files. Only then does the WAL grow to its maximum. */
-    private static final int MAX_NORMAL_FILE_COUNT = 64;
 
     private final int maxFileCount;
     private final int normalFileCount;
@@ -31,7 +29,7 @@ public final class WalFilePool {
     WalFilePool(
             int maxFileCount, List<WalFile> liveFiles, List<WalFile> unusedFiles, int nextIndex, int sharedEndIndex) {
         this.maxFileCount = maxFileCount;
-        this.normalFileCount = Math.min(maxFileCount, MAX_NORMAL_FILE_COUNT);
+        this.normalFileCount = Math.min(maxFileCount, StorageConfig.Wal.MAX_NORMAL_FILE_COUNT);
         this.liveFiles = new ArrayDeque<>(liveFiles);
         this.freeFiles = new ArrayDeque<>();
         this.spareSharedFiles = new ArrayDeque<>();
@@ -68,7 +66,7 @@ public final class WalFilePool {
     /** Starts early enough that the rest of the WAL takes the appends that arrive meanwhile. */
     public synchronized boolean needsCheckpoint(boolean diskFull) {
         boolean gainsSpace = freeFiles.isEmpty() || countLiveRecycledFiles() < liveFiles.size();
-        return liveFiles.size() > 1 && (getLiveFraction() > 0.4 || (diskFull && gainsSpace));
+        return liveFiles.size() > 1 && (getLiveFraction() > StorageConfig.Wal.CHECKPOINT_FRACTION || (diskFull && gainsSpace));
     }
 
     /** Frees the files that precede the durable checkpoint's {@code cursor}. */
