@@ -31,6 +31,9 @@ public interface LogStore {
      */
     boolean hasReserveCapacity(int sizeBytes);
 
+    /** Like {@link #hasCapacity}, but also on a full disk, whose reserve and pre-written WAL take a bounded amount of data. */
+    boolean hasMemoryCapacity(int sizeBytes);
+
     /** Like {@link #hasCapacity}, but refuses catch-up data before its backlog makes the directory degraded. */
     boolean hasCatchUpCapacity(int sizeBytes);
 

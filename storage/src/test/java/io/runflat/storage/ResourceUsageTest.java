@@ -1,11 +1,11 @@
 package io.runflat.storage;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.testkit.file.DiskFaults.Operation;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,9 +54,12 @@ final class ResourceUsageTest {
     void checkpointsCopyLessUncommittedDataThanTheWalTakes() throws IOException {
         storage.config = storage.config.withMemoryBudget(8 << 20);
         storage.startDirectory();
-        List<PartitionLog> overloadedLogs = IntStream.range(1, 17).mapToObj(storage::createLog).toList();
+        List<PartitionLog> overloadedLogs =
+                IntStream.range(1, 17).mapToObj(storage::createLog).toList();
         for (int round = 0; round < 1_000; round++) {
-            overloadedLogs.stream().filter(log -> !log.exceedsUncommittedLimit(300)).forEach(log -> storage.appendBatch(log, 300));
+            overloadedLogs.stream()
+                    .filter(log -> !log.exceedsUncommittedLimit(300))
+                    .forEach(log -> storage.appendBatch(log, 300));
         }
         PartitionLog log = storage.createLog(0);
         for (int count = 0; count < 10; count++) {
@@ -65,8 +68,11 @@ final class ResourceUsageTest {
         }
         storage.appendCommittedBatches(log, 200, 300);
 
-        long walBytesPerCheckpoint = (long) (StorageConfig.Wal.CHECKPOINT_FRACTION * storage.config.wal().maxFileCount() * storage.config.wal().fileBytes());
-        assertThat(storage.fileSystem.getFileSize(SimulatedStorage.PATH.resolve("checkpoint"))).isBetween(walBytesPerCheckpoint / 4, walBytesPerCheckpoint * 2 / 3);
+        long walBytesPerCheckpoint = (long) (StorageConfig.Wal.CHECKPOINT_FRACTION
+                * storage.config.wal().maxFileCount()
+                * storage.config.wal().fileBytes());
+        assertThat(storage.fileSystem.getFileSize(SimulatedStorage.PATH.resolve("checkpoint")))
+                .isBetween(walBytesPerCheckpoint / 4, walBytesPerCheckpoint * 2 / 3);
     }
 
     @Test

@@ -109,7 +109,12 @@ public final class ShardLogStore implements LogStore {
 
     @Override
     public boolean hasCapacity(int sizeBytes) {
-        return !status.isFull() && !status.isStopped() && memory.getBudget().hasCapacity(sizeBytes);
+        return !status.isFull() && hasMemoryCapacity(sizeBytes);
+    }
+
+    @Override
+    public boolean hasMemoryCapacity(int sizeBytes) {
+        return !status.isStopped() && memory.getBudget().hasCapacity(sizeBytes);
     }
 
     @Override

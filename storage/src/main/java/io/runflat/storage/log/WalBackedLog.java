@@ -122,7 +122,8 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public boolean exceedsUncommittedLimit(int sizeBytes) {
         long uncommittedBytes = state.tail.getUncommittedBytes();
-        long shardLimitBytes = shard.config.wal().getUncommittedLimitBytes() / shard.memory.getBudget().getShardCount();
+        long shardLimitBytes = shard.config.wal().getUncommittedLimitBytes()
+                / shard.memory.getBudget().getShardCount();
         return uncommittedBytes > 0
                 && (uncommittedBytes + sizeBytes > shard.config.memory().getUncommittedLimitBytesPerLog()
                         || shard.memory.exceedsUncommittedShare(uncommittedBytes + sizeBytes, shardLimitBytes));

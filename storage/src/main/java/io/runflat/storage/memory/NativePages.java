@@ -2,6 +2,7 @@ package io.runflat.storage.memory;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -15,8 +16,10 @@ final class NativePages {
     private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
     private static final int MADV_DONTNEED = 4;
     private static final int MADV_NOHUGEPAGE = 15;
-    private static final MethodHandle MMAP = linkFunction("mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-    private static final MethodHandle MADVISE = linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MMAP = linkFunction(
+            "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle MADVISE =
+            linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     static final int PAGE_BYTES = (int) callFunction(linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)));
 
@@ -24,7 +27,8 @@ final class NativePages {
 
     /** Reserves addresses for the life of the process. A page takes memory from its first write. */
     static ByteBuffer mapRegion(int sizeBytes) {
-        long address = (long) callFunction(MMAP, 0L, (long) sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
+        long address = (long)
+                callFunction(MMAP, 0L, (long) sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
         if (address == -1) {
             throw new OutOfMemoryError("mmap of " + sizeBytes + " bytes for log buffers failed");
         }

@@ -8,13 +8,12 @@ import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
-import io.netty.util.internal.CleanableDirectBuffer;
 import io.netty.util.internal.PlatformDependent;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import org.agrona.BitUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -23,7 +22,8 @@ import org.agrona.collections.Int2ObjectHashMap;
  * size has its own addresses. A free block stays resident for reuse until the spare is exceeded, and then the kernel gets its
  * pages back. Fragmentation therefore costs only address space. Thread-safe.
  */
-public final class PageAllocator extends AbstractByteBufAllocator implements ByteBufAllocatorMetricProvider, ByteBufAllocatorMetric {
+public final class PageAllocator extends AbstractByteBufAllocator
+        implements ByteBufAllocatorMetricProvider, ByteBufAllocatorMetric {
     private static final int REGION_BYTES = 256 << 20;
 
     private static final class FreeBlocks {
@@ -110,7 +110,8 @@ public final class PageAllocator extends AbstractByteBufAllocator implements Byt
         spareBytes += block.capacity();
         getFreeBlocks(block.capacity()).resident.add(block);
         while (spareBytes > maxSpareBytes) {
-            FreeBlocks largest = Collections.max(freeBlocksBySize.values(), Comparator.comparingLong(PageAllocator::countResidentBytes));
+            FreeBlocks largest = Collections.max(
+                    freeBlocksBySize.values(), Comparator.comparingLong(PageAllocator::countResidentBytes));
             ByteBuffer oldest = largest.resident.removeFirst();
             NativePages.releasePages(oldest);
             spareBytes -= oldest.capacity();
@@ -119,7 +120,9 @@ public final class PageAllocator extends AbstractByteBufAllocator implements Byt
     }
 
     private static long countResidentBytes(FreeBlocks free) {
-        return free.resident.isEmpty() ? 0 : (long) free.resident.size() * free.resident.getFirst().capacity();
+        return free.resident.isEmpty()
+                ? 0
+                : (long) free.resident.size() * free.resident.getFirst().capacity();
     }
 
     private FreeBlocks getFreeBlocks(int sizeBytes) {

@@ -66,7 +66,8 @@ public final class WalFilePool {
     /** Starts early enough that the rest of the WAL takes the appends that arrive meanwhile. */
     public synchronized boolean needsCheckpoint(boolean diskFull) {
         boolean gainsSpace = freeFiles.isEmpty() || countLiveRecycledFiles() < liveFiles.size();
-        return liveFiles.size() > 1 && (getLiveFraction() > StorageConfig.Wal.CHECKPOINT_FRACTION || (diskFull && gainsSpace));
+        return liveFiles.size() > 1
+                && (getLiveFraction() > StorageConfig.Wal.CHECKPOINT_FRACTION || (diskFull && gainsSpace));
     }
 
     /** Frees the files that precede the durable checkpoint's {@code cursor}. */

@@ -1,14 +1,15 @@
 package io.runflat.storage.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
-import java.util.HashSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -44,7 +45,8 @@ class PageAllocatorTest {
                 }
                 while (liveBytes > LIVE_BYTES) {
                     ByteBuf oldest = buffers.remove();
-                    assertThat(oldest.getLong(oldest.capacity() - PAGE_BYTES)).isEqualTo(System.identityHashCode(oldest));
+                    assertThat(oldest.getLong(oldest.capacity() - PAGE_BYTES))
+                            .isEqualTo(System.identityHashCode(oldest));
                     liveBytes -= oldest.capacity();
                     oldest.release();
                 }
@@ -58,7 +60,8 @@ class PageAllocatorTest {
     @SuppressWarnings("restricted")
     private static long countWrittenPages(Set<Long> pageAddresses) {
         return pageAddresses.stream()
-                .filter(address -> MemorySegment.ofAddress(address).reinterpret(Long.BYTES).get(ValueLayout.JAVA_LONG, 0) != 0)
+                .filter(address ->
+                        MemorySegment.ofAddress(address).reinterpret(Long.BYTES).get(ValueLayout.JAVA_LONG, 0) != 0)
                 .count();
     }
 }
