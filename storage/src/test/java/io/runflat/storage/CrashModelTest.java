@@ -31,7 +31,7 @@ final class CrashModelTest {
                         "storage.checkpoint",
                         "storage.cold_read",
                         "storage.copy_file_read",
-                        "storage.segment_copied",
+                        "storage.range_replaced", "storage.segment_copied", "storage.skip",
                         "storage.shared_file_deleted",
                         "storage.shared_file_read",
                         "storage.incomplete_entry_dropped",

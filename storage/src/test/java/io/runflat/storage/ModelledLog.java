@@ -20,6 +20,7 @@ final class ModelledLog {
     private final RandomGenerator random;
     private final int partitionIndex;
     private final IntSupplier epochSource;
+private final ModelledRanges ranges;
 
     /** Every state that a crash may leave, oldest first. */
     private final List<LogModel> states = new ArrayList<>(List.of(LogModel.EMPTY));
@@ -32,6 +33,7 @@ final class ModelledLog {
         this.random = random;
         this.partitionIndex = partitionIndex;
         this.epochSource = epochSource;
+this.ranges = new ModelledRanges(random);
     }
 
     void applyRandomOperation() {
@@ -58,6 +60,13 @@ final class ModelledLog {
             storage.getStore(partitionIndex).deleteLog(log);
             forgetStartOffset();
             states.add(LogModel.EMPTY);
+        } else if (choice < 915) {
+            states.add(ranges.skipRange(log, states.getLast(), epochSource.getAsInt()));
+        } else if (choice < 935) {
+            List<TestBatch> committed = listCommittedBatches(log);
+            if (!committed.isEmpty()) {
+                ranges.replaceRange(log, committed);
+            }
         } else {
             checkRandomRead(log);
         }
@@ -73,7 +82,8 @@ final class ModelledLog {
             assertThat(states.getLast().containsPosition(durable))
                     .as("durable position %s is in the log", durable)
                     .isTrue();
-            while (!states.getFirst().containsPosition(durable)) {
+            ranges.observeContiguousOffset(log, listVisibleBatches(log));
+while (!states.getFirst().containsPosition(durable)) {
                 states.removeFirst();
             }
         }
@@ -108,30 +118,33 @@ final class ModelledLog {
 
     private void checkContent(PartitionLog log) {
         List<TestBatch> visible = listVisibleBatches(log);
-        if (!visible.isEmpty()) {
-            storage.assertLogEndsWith(log, visible);
+        ranges.checkBoundaries(log);
+        for (int index = 0; index < visible.size(); index++) {
+            long offset = Math.max(visible.get(index).baseOffset(), log.getStartOffset());
+            ByteBuf output = Unpooled.buffer();
+            ReadStatus status = storage.readOnce(log, offset, 2_000, output);
+            ranges.checkRead(log, offset, status, output, visible.subList(index, visible.size()));
         }
         for (TestBatch batch : visible) {
             assertThat(log.getEpochHistory().findEpochOfOffset(batch.baseOffset()))
                     .isEqualTo(batch.epoch());
         }
         checkProducers(log);
-        List<TestBatch> committed = visible.stream()
-                .filter(batch -> batch.baseOffset() < log.getCommittedOffset())
-                .toList();
-        long timestampMs = random.nextLong(900, 1_000);
-        assertLookup(
-                storage.findByTimestamp(log, timestampMs, 0),
-                committed.stream()
-                        .filter(batch -> batch.timestampMs() >= timestampMs)
-                        .findFirst());
-        assertLookup(
-                storage.findMaxTimestamp(log),
-                committed.stream().min(Comparator.comparingLong(batch -> -batch.timestampMs())));
+        List<TestBatch> committed = listCommittedBatches(log);
+        long timestampMs = random.nextLong(ModelledRanges.MIN_LOOKUP_TIMESTAMP_MS, 1_000);
+        Optional<TestBatch> first = committed.stream().filter(batch -> batch.timestampMs() >= timestampMs).findFirst();
+        long firstAbsentOffset = log.getRanges().listAbsentRanges().stream().mapToLong(absent -> absent.range().startOffset()).findFirst().orElse(Long.MAX_VALUE);
+        assertLookup(storage.findByTimestamp(log, timestampMs, 0), first, firstAbsentOffset <= first.map(TestBatch::baseOffset).orElse(log.getEndOffset()));
+        Optional<TestBatch> latest = committed.stream().min(Comparator.comparingLong(batch -> -batch.timestampMs()));
+        if (latest.filter(ranges::mayBeRemoved).isEmpty()) {
+            assertLookup(storage.findMaxTimestamp(log), latest, !log.getRanges().isComplete());
+        }
     }
 
-    private static void assertLookup(BatchLookup actual, Optional<TestBatch> expected) {
-        if (expected.isEmpty()) {
+    private static void assertLookup(BatchLookup actual, Optional<TestBatch> expected, boolean mayBeAbsent) {
+if (mayBeAbsent) {
+assertThat(actual).isEqualTo(new BatchLookup.Failed());
+} else if (expected.isEmpty()) {
             assertThat(actual).isEqualTo(new BatchLookup.NotFound());
         } else {
             assertThat(((BatchLookup.Found) actual).batch())
@@ -230,13 +243,14 @@ final class ModelledLog {
                 maxBytes,
                 true,
                 (source, index, length, _) -> output.writeBytes(source, index, length));
-        assertThat(status).isEqualTo(output.isReadable() ? ReadStatus.OK : ReadStatus.PENDING);
+        
         assertThat(output.readableBytes())
                 .isLessThanOrEqualTo(Math.max(maxBytes, visible.get(firstIndex).sizeBytes()));
-        for (int index = firstIndex; output.isReadable(); index++) {
-            assertThat(output.readSlice(visible.get(index).sizeBytes()))
-                    .isEqualTo(visible.get(index).encodeBatch());
-        }
+        ranges.checkRead(log, offset, status, output, visible.subList(firstIndex, visible.size()));
+    }
+
+    private List<TestBatch> listCommittedBatches(PartitionLog log) {
+        return listVisibleBatches(log).stream().filter(batch -> batch.baseOffset() < log.getCommittedOffset()).toList();
     }
 
     private List<TestBatch> listVisibleBatches(PartitionLog log) {

@@ -1,0 +1,146 @@
+package io.runflat.replication;
+
+import io.runflat.storage.AbsentRange;
+import org.junit.jupiter.api.BeforeEach;
+import io.netty.buffer.ByteBuf;
+import io.runflat.storage.HeldRange;
+import java.io.IOException;
+import java.util.List;
+import io.runflat.storage.LogConfig;
+import java.util.stream.LongStream;
+import io.runflat.storage.OffsetRange;
+import java.nio.file.Path;
+import io.runflat.storage.RangeData;
+import io.runflat.common.RecordBatches;
+import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.RepairResponse;
+import org.junit.jupiter.api.Test;
+import io.netty.buffer.Unpooled;
+import io.runflat.storage.WriteTimes;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The third replica has the first 100 of 1,500 records and has skipped the rest. The others have several segments. */
+class BackfillTest {
+    private static final int RECORD_COUNT = 1_500;
+    private static final int KEPT_COUNT = 100;
+    private static final List<Long> VALUES = LongStream.range(0, RECORD_COUNT).boxed().toList();
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker first = cluster.getBroker(1);
+    private final TestBroker second = cluster.getBroker(2);
+    private final TestBroker third = cluster.getBroker(3);
+
+    @BeforeEach
+    void skipRecords() {
+        cluster.commitValues(LongStream.range(0, KEPT_COUNT).toArray());
+        cluster.waitForCatchUp(3);
+        cluster.isolate(3);
+        cluster.commitIsr(1, 2);
+        for (TestBroker broker : List.of(first, second)) {
+            broker.getLog().setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 50_000, Long.MAX_VALUE));
+        }
+        cluster.commitValues(LongStream.range(KEPT_COUNT, RECORD_COUNT).toArray());
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1);
+        cluster.scheduler.runForMs(10_000);
+        third.crash();
+    }
+
+    @Test
+    void copiesOneSegmentPerSourceSegmentNewestFirstWithItsWriteTime() {
+        List<HeldRange> sourceRanges = second.getLog().getRanges().listHeldRanges();
+        startThird();
+        long sequence = third.directory.getDurableSequence();
+        cluster.waitUntil(() -> {
+            List<AbsentRange> absent = third.getLog().getRanges().listAbsentRanges();
+            assertThat(absent).allMatch(range -> range.range().startOffset() == KEPT_COUNT);
+            return absent.isEmpty();
+        });
+
+        List<HeldRange> copies = third.getLog().getRanges().listHeldRanges();
+        assertThat(sourceRanges).hasSizeGreaterThan(4);
+        assertThat(copies).containsAll(sourceRanges.subList(1, sourceRanges.size())).hasSizeLessThanOrEqualTo(sourceRanges.size() + 1);
+        assertThat(third.directory.getDurableSequence() - sequence).as("WAL frames").isLessThan(3L * copies.size());
+        assertThirdHasAllRecords();
+    }
+
+    @Test
+    void continuesWithAnotherPeer() {
+        startThird();
+        cluster.waitUntil(() -> third.getLog().getRanges().listHeldRanges().size() > 2);
+        second.crash();
+
+        assertThirdHasAllRecords();
+    }
+
+    @Test
+    void combinesPeersThatEachLackOtherOffsets() throws IOException {
+        first.fileSystem.deleteIfExists(findSegmentFile(first, 1));
+        second.fileSystem.deleteIfExists(findSegmentFile(second, 3));
+        startThird();
+
+        assertThirdHasAllRecords();
+    }
+
+    @Test
+    void declaresALossOnlyOnceEveryPeerHasAnswered() throws IOException {
+        OffsetRange range = first.getLog().getRanges().listHeldRanges().get(1).range();
+        first.fileSystem.deleteIfExists(findSegmentFile(first, 1));
+        second.crash();
+        startThird();
+        cluster.scheduler.runForMs(20_000);
+        assertThat(third.getLog().getRanges().listAbsentRanges()).map(AbsentRange::range).containsExactly(range);
+        assertThat(third.getLog().getDamage().findLostRange(0)).isNull();
+
+        second.fileSystem.wipeDisk();
+        second.start();
+        cluster.commitIsr(1);
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+        assertThat(third.getLog().getDamage().findLostRange(0)).isEqualTo(range);
+    }
+
+    @Test
+    void adoptsAStartOffsetWithinTheAbsentRange() {
+        for (TestBroker broker : List.of(first, second)) {
+            broker.getLog().advanceStartOffset(777, () -> {});
+        }
+        startThird();
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+
+        assertThat(third.readCommitted()).isEqualTo(VALUES.subList(777, RECORD_COUNT));
+    }
+
+    @Test
+    void exchangesOnlyTheFieldsOfProtocolVersion1WithAnOldPeer() {
+        RepairRequest request = new RepairRequest(TestCluster.PARTITION_ID, 5, 9, 8);
+        ByteBuf message = Unpooled.buffer();
+        request.writeTo(message, 1);
+        assertThat(message).isEqualTo(Unpooled.buffer().writeLong(1).writeLong(1).writeInt(0).writeLong(5));
+
+        ByteBuf batch = first.createBatch(7, -1, -1, -1);
+        RecordBatches.setPosition(batch, 0, 3, 5);
+        RangeData records = new RangeData.Records(batch, new OffsetRange(5, 6), Long.MAX_VALUE, WriteTimes.UNKNOWN);
+        new RepairResponse(2, 5, 3, records).writeTo(message.clear(), 1);
+        assertThat(message).isEqualTo(Unpooled.buffer().writeLong(2).writeLong(0).writeBytes(batch.slice()));
+        assertThat(RepairResponse.readFrom(message, request, 1)).isEqualTo(new RepairResponse(2, 5, 3, records));
+    }
+
+    private void startThird() {
+        cluster.network.unblockAllLinks();
+        third.start();
+        cluster.sendImage();
+    }
+
+    private void assertThirdHasAllRecords() {
+        cluster.waitUntil(() -> third.getLog().getRanges().getContiguousDurableOffset() == RECORD_COUNT);
+        first.crash();
+        second.crash();
+        assertThat(third.readCommitted()).isEqualTo(VALUES);
+    }
+
+    private static Path findSegmentFile(TestBroker broker, int index) {
+        long offset = broker.getLog().getRanges().listHeldRanges().get(index).range().startOffset();
+        return broker.fileSystem.listFiles().stream()
+                .filter(file -> file.toString().matches(".*_" + offset + "_\\w+\\.log"))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,145 @@
+package io.runflat.storage;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.runflat.common.LogPosition;
+import io.runflat.common.MalformedDataException;
+import java.nio.file.Path;
+import io.runflat.common.RecordBatches;
+import org.junit.jupiter.api.Test;
+import io.netty.buffer.Unpooled;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** A source log with 300 batches in several segments and two epochs, and a target log with the first 10 of them. */
+final class LogRangesTest {
+    private static final int BATCH_SIZE = 333;
+
+    private final SimulatedStorage storage = new SimulatedStorage(3).startDirectory();
+    private final PartitionLog source = storage.createLog(0);
+    private final PartitionLog target = storage.createLog(1);
+    private final List<TestBatch> batches = new ArrayList<>();
+
+    @BeforeEach
+    void writeLogs() {
+        source.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 20_000, Long.MAX_VALUE));
+        batches.addAll(storage.appendCommittedBatches(source, 100, BATCH_SIZE));
+        source.appendMarker(2);
+        batches.addAll(storage.appendCommittedBatches(source, 200, BATCH_SIZE));
+        batches.subList(0, 10).forEach(batch -> batch.appendTo(target));
+        storage.waitUntilDurable(target);
+    }
+
+    @Test
+    void skipKeepsTheOldBatchesAndTheStartOffset() {
+        target.skipTo(source.createCommittedSnapshot(), 5_000);
+        assertThat(target.getDurableOffset()).isEqualTo(10);
+        List<TestBatch> later = storage.appendCommittedBatches(target, 50, BATCH_SIZE);
+        storage.restartAfterPowerLoss();
+
+        PartitionLog log = storage.findLog(1);
+        assertThat(log.getStartOffset()).isZero();
+        assertThat(storage.readToEnd(log, 0)).isEqualTo(TestBatch.encodeBatches(batches.subList(0, 10)));
+        assertThat(storage.readOnce(log, 10, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.ABSENT);
+        assertThat(log.getRanges().listAbsentRanges()).containsExactly(new AbsentRange(new OffsetRange(10, 300), 5_000));
+        assertThat(log.getRanges().getContiguousDurableOffset()).isEqualTo(10);
+        assertThat(log.getEpochHistory().findEpochOfOffset(100)).isEqualTo(2);
+        storage.assertLogEndsWith(log, later);
+    }
+
+    @Test
+    void skipRejectsALogThatHasDiverged() {
+        storage.appendCommittedBatches(target, 100, BATCH_SIZE);
+
+        assertThatThrownBy(() -> target.skipTo(source.createCommittedSnapshot(), 0)).isInstanceOf(MalformedDataException.class);
+        assertThat(target.getEndPosition()).isEqualTo(new LogPosition(1, 110));
+    }
+
+    @Test
+    void skipAdoptsTheDeletionOfEpochsThatTheSourceHasDropped() {
+        source.advanceStartOffset(250, () -> {});
+        target.skipTo(source.createCommittedSnapshot(), 0);
+
+        assertThat(target.getStartOffset()).isEqualTo(100);
+        assertThat(target.createSnapshot().start()).isEqualTo(new LogPosition(2, 100));
+    }
+
+    @Test
+    void replacementCountsAsContiguousOnlyOnceItIsDurable() {
+        target.skipTo(source.createCommittedSnapshot(), 0);
+        storage.waitUntilDurable(target);
+        storage.walLoop.setStalled(true);
+        RangeWriter writer = target.getRanges().createWriter(10, 300, WorkClass.BACKFILL);
+        writer.appendData(TestBatch.encodeBatches(batches.subList(10, 300)), () -> {});
+        writer.commitRange(null, _ -> {});
+        storage.scheduler.runUntil(target.getRanges()::isComplete, 1_000);
+        assertThat(target.getRanges().getContiguousDurableOffset()).isEqualTo(10);
+
+        storage.walLoop.setStalled(false);
+        storage.scheduler.runUntil(() -> target.getRanges().getContiguousDurableOffset() == 300, 1_000);
+        storage.restartAfterPowerLoss();
+        storage.assertLogEndsWith(storage.findLog(1), batches);
+    }
+
+    @Test
+    void retentionStopsAtAnAbsentRange() {
+        target.skipTo(source.createCommittedSnapshot(), 0);
+        storage.appendCommittedBatches(target, 100, BATCH_SIZE);
+        target.setConfig(new LogConfig(1, 0, 1 << 20, Long.MAX_VALUE));
+        storage.scheduler.runForMs(10_000);
+
+        assertThat(target.getStartOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void retentionDeletesALostRange() {
+        target.appendLostRange(new LostRange(new OffsetRange(10, 20), 0, new byte[0]));
+        target.setConfig(new LogConfig(1, LogConfig.UNLIMITED, 1 << 20, Long.MAX_VALUE));
+
+        storage.scheduler.runUntil(() -> target.getStartOffset() == 20, 10_000);
+    }
+
+    @Test
+    void replacingWholeSegmentsDeletesTheirFiles() {
+        List<Path> oldFiles = storage.listFiles(".log");
+        OffsetRange range = source.getRanges().listHeldRanges().get(1).range();
+        ByteBuf data = TestBatch.encodeBatches(batches.subList(0, (int) range.endOffset()));
+
+        assertThat(storage.replaceRange(source, 0, range.endOffset(), data)).isTrue();
+        storage.scheduler.runForMs(100);
+        assertThat(storage.listFiles(".log")).hasSize(oldFiles.size() - 1);
+        storage.assertLogEndsWith(source, batches);
+    }
+
+    @Test
+    void gapIsSplitAtTheOffsetsOfAReaderOrAWriter() {
+        ByteBuf gap = Unpooled.buffer();
+        RecordBatches.writeEmptyBatch(gap, 1, 20, 60);
+        storage.replaceRange(source, 20, 70, gap);
+        storage.replaceRange(source, 40, 50, TestBatch.encodeBatches(batches.subList(40, 50)));
+        storage.restartAfterPowerLoss();
+
+        ByteBuf expected = Unpooled.buffer();
+        RecordBatches.writeEmptyBatch(expected, 1, 30, 10);
+        expected.writeBytes(TestBatch.encodeBatches(batches.subList(40, 50)));
+        RecordBatches.writeEmptyBatch(expected, 1, 50, 20);
+        expected.writeBytes(TestBatch.encodeBatches(batches.subList(70, 300)));
+        assertThat(storage.readToEnd(storage.findLog(0), 30)).isEqualTo(expected);
+    }
+
+    @Test
+    void writerOfADeletedLogLeavesNoFile() {
+        RangeWriter writer = source.getRanges().createWriter(0, 100, WorkClass.BACKFILL);
+        writer.appendData(TestBatch.encodeBatches(batches.subList(0, 100)), () -> {});
+        storage.scheduler.runForMs(100);
+        storage.getStore(0).deleteLog(source);
+        CompletableFuture<Boolean> replaced = new CompletableFuture<>();
+        writer.commitRange(null, replaced::complete);
+
+        assertThat(storage.scheduler.runUntilComplete(replaced)).isFalse();
+        storage.scheduler.runForMs(100);
+        assertThat(storage.listFiles(".log")).isEmpty();
+    }
+}
