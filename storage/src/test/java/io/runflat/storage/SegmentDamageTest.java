@@ -156,7 +156,7 @@ final class SegmentDamageTest {
     void repairIgnoresBatchesOfAnotherEpoch() throws IOException {
         storage.fileSystem.corruptByte(segment, SEGMENT_HEADER_SIZE + 100);
         PartitionLog log = restartWithListener();
-        storage.repairRange(log, List.of(new TestBatch(9, 0, 1, BATCH_SIZE, 0, -1, -1)));
+        assertThat(storage.replaceRange(log, 0, 1, new TestBatch(9, 0, 1, BATCH_SIZE, 0, -1, -1).encodeBatch())).isFalse();
 
         assertThat(storage.readOnce(log, 0, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
     }

@@ -1,0 +1,78 @@
+package io.runflat.storage;
+
+import org.junit.jupiter.api.BeforeEach;
+import java.nio.ByteBuffer;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import io.netty.buffer.Unpooled;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+/**
+ * Opens a directory that format version 1 has repaired in place, with {@link StorageConfig#createTiny}. Timestamps equal
+ * offsets. Log 0 has references to repair files, and log 1 a filler below its start offset. Log 2 has placeholders at
+ * offsets 10, 50 and 61: in a segment, in the checkpoint and in the WAL. Each names a producer whose ID is that offset.
+ */
+final class RepairedVersion1Test {
+    private final SimulatedStorage storage = new SimulatedStorage(5);
+
+    @BeforeEach
+    void extractDirectory() throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream("repaired-version-1.zip"))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                if (!entry.isDirectory()) {
+                    Path path = SimulatedStorage.PATH.resolve(entry.getName());
+                    storage.fileSystem.createDirectories(path.getParent());
+                    try (FileHandle file = storage.fileSystem.openFile(path, FileSystem.OpenMode.BUFFERED)) {
+                        file.write(ByteBuffer.wrap(zip.readAllBytes()), 0);
+                        file.sync();
+                    }
+                    storage.fileSystem.syncDirectory(path.getParent());
+                    storage.fileSystem.syncAncestors(path.getParent());
+                }
+            }
+        }
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(1 << 20, 500));
+    }
+
+    @Test
+    void opensWholeAndSurvivesACheckpointOfVersion2() {
+        storage.startDirectory();
+        checkLogs();
+        storage.scheduler.runForMs(2_000);
+        storage.restartAfterPowerLoss();
+        checkLogs();
+    }
+
+    @Test
+    void replacesAStoredPlaceholder() {
+        PartitionLog log = storage.startDirectory().findLog(2);
+        storage.repairRange(log, createBatches(10, 20, 200));
+
+        assertThat(storage.readToEnd(log, 0)).isEqualTo(TestBatch.encodeBatches(createBatches(0, 50, 200)));
+    }
+
+    private void checkLogs() {
+        assertThat(storage.listFiles(".repair")).hasSize(2);
+        storage.assertLogEndsWith(storage.findLog(0), createBatches(0, 70, 1_100));
+        storage.assertLogEndsWith(storage.findLog(1), createBatches(5, 30, 200));
+        PartitionLog log = storage.findLog(2);
+        for (long offset : List.of(10, 50, 61)) {
+            assertThat(storage.readOnce(log, offset, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.LOST);
+            assertThat(log.getProducerHistory().containsProducer(offset)).isTrue();
+        }
+        assertThat(storage.readToEnd(log, 20)).isEqualTo(TestBatch.encodeBatches(createBatches(20, 50, 200)));
+        assertThat(storage.readToEnd(log, 60)).isEqualTo(TestBatch.encodeBatches(createBatches(60, 61, 200)));
+        storage.assertLogEndsWith(log, createBatches(71, 72, 200));
+        assertThat(storage.directory.getDamagedPartitions()).containsExactly(SimulatedStorage.getPartitionId(2));
+    }
+
+    private static List<TestBatch> createBatches(long startOffset, long endOffset, int sizeBytes) {
+        return LongStream.range(startOffset, endOffset).mapToObj(offset -> new TestBatch(1, offset, 1, sizeBytes, offset, -1, -1)).toList();
+    }
+}
