@@ -1,28 +1,31 @@
 package io.runflat.replication;
 
-import io.runflat.storage.AbsentRange;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
-import io.runflat.storage.HeldRange;
-import java.io.IOException;
-import java.util.List;
-import io.runflat.storage.LogConfig;
-import java.util.stream.LongStream;
-import io.runflat.storage.OffsetRange;
-import java.nio.file.Path;
-import io.runflat.storage.RangeData;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.protocol.RepairResponse;
-import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
+import io.runflat.storage.AbsentRange;
+import io.runflat.storage.HeldRange;
+import io.runflat.storage.LogConfig;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.RangeData;
 import io.runflat.storage.WriteTimes;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** The third replica has the first 100 of 1,500 records and has skipped the rest. The others have several segments. */
 class BackfillTest {
     private static final int RECORD_COUNT = 1_500;
     private static final int KEPT_COUNT = 100;
-    private static final List<Long> VALUES = LongStream.range(0, RECORD_COUNT).boxed().toList();
+    private static final List<Long> VALUES =
+            LongStream.range(0, RECORD_COUNT).boxed().toList();
 
     private final TestCluster cluster = new TestCluster();
     private final TestBroker first = cluster.getBroker(1);
@@ -57,8 +60,12 @@ class BackfillTest {
 
         List<HeldRange> copies = third.getLog().getRanges().listHeldRanges();
         assertThat(sourceRanges).hasSizeGreaterThan(4);
-        assertThat(copies).containsAll(sourceRanges.subList(1, sourceRanges.size())).hasSizeLessThanOrEqualTo(sourceRanges.size() + 1);
-        assertThat(third.directory.getDurableSequence() - sequence).as("WAL frames").isLessThan(3L * copies.size());
+        assertThat(copies)
+                .containsAll(sourceRanges.subList(1, sourceRanges.size()))
+                .hasSizeLessThanOrEqualTo(sourceRanges.size() + 1);
+        assertThat(third.directory.getDurableSequence() - sequence)
+                .as("WAL frames")
+                .isLessThan(3L * copies.size());
         assertThirdHasAllRecords();
     }
 
@@ -87,7 +94,9 @@ class BackfillTest {
         second.crash();
         startThird();
         cluster.scheduler.runForMs(20_000);
-        assertThat(third.getLog().getRanges().listAbsentRanges()).map(AbsentRange::range).containsExactly(range);
+        assertThat(third.getLog().getRanges().listAbsentRanges())
+                .map(AbsentRange::range)
+                .containsExactly(range);
         assertThat(third.getLog().getDamage().findLostRange(0)).isNull();
 
         second.fileSystem.wipeDisk();
@@ -113,13 +122,16 @@ class BackfillTest {
         RepairRequest request = new RepairRequest(TestCluster.PARTITION_ID, 5, 9, 8);
         ByteBuf message = Unpooled.buffer();
         request.writeTo(message, 1);
-        assertThat(message).isEqualTo(Unpooled.buffer().writeLong(1).writeLong(1).writeInt(0).writeLong(5));
+        assertThat(message)
+                .isEqualTo(
+                        Unpooled.buffer().writeLong(1).writeLong(1).writeInt(0).writeLong(5));
 
         ByteBuf batch = first.createBatch(7, -1, -1, -1);
         RecordBatches.setPosition(batch, 0, 3, 5);
         RangeData records = new RangeData.Records(batch, new OffsetRange(5, 6), Long.MAX_VALUE, WriteTimes.UNKNOWN);
         new RepairResponse(2, 5, 3, records).writeTo(message.clear(), 1);
-        assertThat(message).isEqualTo(Unpooled.buffer().writeLong(2).writeLong(0).writeBytes(batch.slice()));
+        assertThat(message)
+                .isEqualTo(Unpooled.buffer().writeLong(2).writeLong(0).writeBytes(batch.slice()));
         assertThat(RepairResponse.readFrom(message, request, 1)).isEqualTo(new RepairResponse(2, 5, 3, records));
     }
 
@@ -137,7 +149,8 @@ class BackfillTest {
     }
 
     private static Path findSegmentFile(TestBroker broker, int index) {
-        long offset = broker.getLog().getRanges().listHeldRanges().get(index).range().startOffset();
+        long offset =
+                broker.getLog().getRanges().listHeldRanges().get(index).range().startOffset();
         return broker.fileSystem.listFiles().stream()
                 .filter(file -> file.toString().matches(".*_" + offset + "_\\w+\\.log"))
                 .findFirst()

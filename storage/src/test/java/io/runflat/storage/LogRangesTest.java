@@ -1,18 +1,20 @@
 package io.runflat.storage;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.netty.buffer.ByteBuf;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.runflat.common.LogPosition;
-import io.runflat.common.MalformedDataException;
-import java.nio.file.Path;
-import io.runflat.common.RecordBatches;
-import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.LogPosition;
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.RecordBatches;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** A source log with 300 batches in several segments and two epochs, and a target log with the first 10 of them. */
 final class LogRangesTest {
     private static final int BATCH_SIZE = 333;
@@ -43,7 +45,8 @@ final class LogRangesTest {
         assertThat(log.getStartOffset()).isZero();
         assertThat(storage.readToEnd(log, 0)).isEqualTo(TestBatch.encodeBatches(batches.subList(0, 10)));
         assertThat(storage.readOnce(log, 10, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.ABSENT);
-        assertThat(log.getRanges().listAbsentRanges()).containsExactly(new AbsentRange(new OffsetRange(10, 300), 5_000));
+        assertThat(log.getRanges().listAbsentRanges())
+                .containsExactly(new AbsentRange(new OffsetRange(10, 300), 5_000));
         assertThat(log.getRanges().getContiguousDurableOffset()).isEqualTo(10);
         assertThat(log.getEpochHistory().findEpochOfOffset(100)).isEqualTo(2);
         storage.assertLogEndsWith(log, later);
@@ -53,7 +56,8 @@ final class LogRangesTest {
     void skipRejectsALogThatHasDiverged() {
         storage.appendCommittedBatches(target, 100, BATCH_SIZE);
 
-        assertThatThrownBy(() -> target.skipTo(source.createCommittedSnapshot(), 0)).isInstanceOf(MalformedDataException.class);
+        assertThatThrownBy(() -> target.skipTo(source.createCommittedSnapshot(), 0))
+                .isInstanceOf(MalformedDataException.class);
         assertThat(target.getEndPosition()).isEqualTo(new LogPosition(1, 110));
     }
 

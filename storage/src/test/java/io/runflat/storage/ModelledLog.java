@@ -20,7 +20,7 @@ final class ModelledLog {
     private final RandomGenerator random;
     private final int partitionIndex;
     private final IntSupplier epochSource;
-private final ModelledRanges ranges;
+    private final ModelledRanges ranges;
 
     /** Every state that a crash may leave, oldest first. */
     private final List<LogModel> states = new ArrayList<>(List.of(LogModel.EMPTY));
@@ -33,7 +33,7 @@ private final ModelledRanges ranges;
         this.random = random;
         this.partitionIndex = partitionIndex;
         this.epochSource = epochSource;
-this.ranges = new ModelledRanges(random);
+        this.ranges = new ModelledRanges(random);
     }
 
     void applyRandomOperation() {
@@ -83,7 +83,7 @@ this.ranges = new ModelledRanges(random);
                     .as("durable position %s is in the log", durable)
                     .isTrue();
             ranges.observeContiguousOffset(log, listVisibleBatches(log));
-while (!states.getFirst().containsPosition(durable)) {
+            while (!states.getFirst().containsPosition(durable)) {
                 states.removeFirst();
             }
         }
@@ -132,9 +132,17 @@ while (!states.getFirst().containsPosition(durable)) {
         checkProducers(log);
         List<TestBatch> committed = listCommittedBatches(log);
         long timestampMs = random.nextLong(ModelledRanges.MIN_LOOKUP_TIMESTAMP_MS, 1_000);
-        Optional<TestBatch> first = committed.stream().filter(batch -> batch.timestampMs() >= timestampMs).findFirst();
-        long firstAbsentOffset = log.getRanges().listAbsentRanges().stream().mapToLong(absent -> absent.range().startOffset()).findFirst().orElse(Long.MAX_VALUE);
-        assertLookup(storage.findByTimestamp(log, timestampMs, 0), first, firstAbsentOffset <= first.map(TestBatch::baseOffset).orElse(log.getEndOffset()));
+        Optional<TestBatch> first = committed.stream()
+                .filter(batch -> batch.timestampMs() >= timestampMs)
+                .findFirst();
+        long firstAbsentOffset = log.getRanges().listAbsentRanges().stream()
+                .mapToLong(absent -> absent.range().startOffset())
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        assertLookup(
+                storage.findByTimestamp(log, timestampMs, 0),
+                first,
+                firstAbsentOffset <= first.map(TestBatch::baseOffset).orElse(log.getEndOffset()));
         Optional<TestBatch> latest = committed.stream().min(Comparator.comparingLong(batch -> -batch.timestampMs()));
         if (latest.filter(ranges::mayBeRemoved).isEmpty()) {
             assertLookup(storage.findMaxTimestamp(log), latest, !log.getRanges().isComplete());
@@ -142,9 +150,9 @@ while (!states.getFirst().containsPosition(durable)) {
     }
 
     private static void assertLookup(BatchLookup actual, Optional<TestBatch> expected, boolean mayBeAbsent) {
-if (mayBeAbsent) {
-assertThat(actual).isEqualTo(new BatchLookup.Failed());
-} else if (expected.isEmpty()) {
+        if (mayBeAbsent) {
+            assertThat(actual).isEqualTo(new BatchLookup.Failed());
+        } else if (expected.isEmpty()) {
             assertThat(actual).isEqualTo(new BatchLookup.NotFound());
         } else {
             assertThat(((BatchLookup.Found) actual).batch())
@@ -243,14 +251,16 @@ assertThat(actual).isEqualTo(new BatchLookup.Failed());
                 maxBytes,
                 true,
                 (source, index, length, _) -> output.writeBytes(source, index, length));
-        
+
         assertThat(output.readableBytes())
                 .isLessThanOrEqualTo(Math.max(maxBytes, visible.get(firstIndex).sizeBytes()));
         ranges.checkRead(log, offset, status, output, visible.subList(firstIndex, visible.size()));
     }
 
     private List<TestBatch> listCommittedBatches(PartitionLog log) {
-        return listVisibleBatches(log).stream().filter(batch -> batch.baseOffset() < log.getCommittedOffset()).toList();
+        return listVisibleBatches(log).stream()
+                .filter(batch -> batch.baseOffset() < log.getCommittedOffset())
+                .toList();
     }
 
     private List<TestBatch> listVisibleBatches(PartitionLog log) {

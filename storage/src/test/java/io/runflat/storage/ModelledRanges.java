@@ -1,14 +1,16 @@
 package io.runflat.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
-import java.util.stream.Gatherers;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.RecordBatches;
 import java.util.HashSet;
 import java.util.List;
-import java.util.random.RandomGenerator;
-import io.runflat.common.RecordBatches;
 import java.util.Set;
-import io.netty.buffer.Unpooled;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+
 /** Skips, backfills and compacts ranges of one log, and knows which of its batches may be absent or removed. */
 final class ModelledRanges {
     /** Lookups by timestamp ask for at least this value, and compaction removes no such batch. */
@@ -33,7 +35,14 @@ final class ModelledRanges {
         LogModel result = model;
         for (int count = random.nextInt(1, 30); count > 0; count--) {
             long offset = result.getEndPosition().offset();
-            TestBatch batch = new TestBatch(log.getEndEpoch(), offset, random.nextInt(1, 4), random.nextInt(61, 900), random.nextLong(1_000), -1, 0);
+            TestBatch batch = new TestBatch(
+                    log.getEndEpoch(),
+                    offset,
+                    random.nextInt(1, 4),
+                    random.nextInt(61, 900),
+                    random.nextLong(1_000),
+                    -1,
+                    0);
             possiblyAbsent.add(batch);
             result = result.withBatch(batch);
         }
@@ -42,19 +51,25 @@ final class ModelledRanges {
         // The commit reaches the WAL only as a part of the skip.
         log.advanceCommittedOffset(log.getEndOffset());
         SnapshotPiece own = log.createCommittedSnapshot().encodePiece(0);
-        log.skipTo(log.receiveSnapshotPiece(new SnapshotPiece(result.getEndPosition(), true, true, own.formatVersion(), own.history())), 1_000);
+        log.skipTo(
+                log.receiveSnapshotPiece(
+                        new SnapshotPiece(result.getEndPosition(), true, true, own.formatVersion(), own.history())),
+                1_000);
         return result;
     }
 
     /** Starts to replace some of the {@code committed} batches, whether they are held, absent or only in memory. */
     void replaceRange(PartitionLog log, List<TestBatch> committed) {
         int firstIndex = random.nextInt(committed.size());
-        List<TestBatch> batches = committed.subList(firstIndex, Math.min(committed.size(), firstIndex + random.nextInt(1, 40)));
+        List<TestBatch> batches =
+                committed.subList(firstIndex, Math.min(committed.size(), firstIndex + random.nextInt(1, 40)));
         long startOffset = batches.getFirst().baseOffset();
         long endOffset = batches.getLast().getEndOffset();
         boolean compacts = random.nextInt(3) == 0;
         RangeWriter writer = log.getRanges().createWriter(startOffset, endOffset, WorkClass.BACKFILL);
-        for (List<TestBatch> piece : batches.stream().gather(Gatherers.<TestBatch>windowFixed(random.nextInt(4, 20))).toList()) {
+        for (List<TestBatch> piece : batches.stream()
+                .gather(Gatherers.<TestBatch>windowFixed(random.nextInt(4, 20)))
+                .toList()) {
             ByteBuf data = Unpooled.buffer();
             for (TestBatch batch : piece) {
                 if (compacts && batch.timestampMs() < MIN_LOOKUP_TIMESTAMP_MS && random.nextBoolean()) {
@@ -76,9 +91,11 @@ final class ModelledRanges {
             writer.abortRange();
             return;
         }
-        writer.commitRange(null, isReplaced -> batches.stream()
-                .filter(batch -> isReplaced && batch.getEndOffset() <= writer.getEndOffset())
-                .forEach(possiblyAbsent::remove));
+        writer.commitRange(
+                null,
+                isReplaced -> batches.stream()
+                        .filter(batch -> isReplaced && batch.getEndOffset() <= writer.getEndOffset())
+                        .forEach(possiblyAbsent::remove));
     }
 
     /** What is below the contiguous durable offset must never be absent again, unless it is deleted. */
@@ -106,7 +123,8 @@ final class ModelledRanges {
 
     /** Checks a read that has asked for {@code offset}, which is in the first of {@code expected}. */
     void checkRead(PartitionLog log, long offset, ReadStatus status, ByteBuf output, List<TestBatch> expected) {
-        boolean isAbsent = log.getRanges().listAbsentRanges().stream().anyMatch(absent -> absent.range().containsOffset(offset));
+        boolean isAbsent = log.getRanges().listAbsentRanges().stream()
+                .anyMatch(absent -> absent.range().containsOffset(offset));
         if (isAbsent) {
             assertThat(status).isEqualTo(ReadStatus.ABSENT);
             assertThat(possiblyAbsent).contains(expected.getFirst());

@@ -1,18 +1,20 @@
 package io.runflat.storage;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /**
  * Opens a directory that format version 1 has repaired in place, with {@link StorageConfig#createTiny}. Timestamps equal
  * offsets. Log 0 has references to repair files, and log 1 a filler below its start offset. Log 2 has placeholders at
@@ -73,6 +75,8 @@ final class RepairedVersion1Test {
     }
 
     private static List<TestBatch> createBatches(long startOffset, long endOffset, int sizeBytes) {
-        return LongStream.range(startOffset, endOffset).mapToObj(offset -> new TestBatch(1, offset, 1, sizeBytes, offset, -1, -1)).toList();
+        return LongStream.range(startOffset, endOffset)
+                .mapToObj(offset -> new TestBatch(1, offset, 1, sizeBytes, offset, -1, -1))
+                .toList();
     }
 }

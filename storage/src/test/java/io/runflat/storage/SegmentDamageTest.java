@@ -156,7 +156,8 @@ final class SegmentDamageTest {
     void repairIgnoresBatchesOfAnotherEpoch() throws IOException {
         storage.fileSystem.corruptByte(segment, SEGMENT_HEADER_SIZE + 100);
         PartitionLog log = restartWithListener();
-        assertThat(storage.replaceRange(log, 0, 1, new TestBatch(9, 0, 1, BATCH_SIZE, 0, -1, -1).encodeBatch())).isFalse();
+        assertThat(storage.replaceRange(log, 0, 1, new TestBatch(9, 0, 1, BATCH_SIZE, 0, -1, -1).encodeBatch()))
+                .isFalse();
 
         assertThat(storage.readOnce(log, 0, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
     }
