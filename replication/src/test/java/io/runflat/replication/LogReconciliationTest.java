@@ -141,7 +141,7 @@ class LogReconciliationTest {
         int producerCount = 10_000;
         for (TestBroker broker : List.of(first, second, third)) {
             broker.crash();
-            broker.storageConfig = broker.storageConfig.withMaxProducerCount(100 * producerCount);
+            broker.storageConfig = broker.storageConfig.withMaxProducerCount(100L * producerCount);
             broker.start();
         }
         cluster.electLeader(1, List.of(1, 2, 3));

@@ -4,14 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
-import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.protocol.ClientMessage;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerMessage;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.ControllerServices;
-import io.runflat.transport.Connection;
 import io.runflat.transport.Transport;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -187,7 +185,7 @@ public final class ControllerClient implements ControllerChannel {
                 case ControllerMessage.Failure failure ->
                     withCall(failure.correlationId(), call -> handleFailure(call, failure.error()));
                 case ControllerMessage.ItemFragment fragment -> {
-                    addFragment(fragment.bytes());
+                    fragments.writeBytes(fragment.bytes());
                     sendMessage(new ClientMessage.FragmentAcknowledgement());
                 }
                 case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(joinFragments(update));
@@ -195,19 +193,12 @@ public final class ControllerClient implements ControllerChannel {
             }
         }
 
-        private void addFragment(byte[] bytes) {
-            if (fragments.size() > Connection.MAX_MESSAGE_SIZE) {
-                throw new MalformedDataException("Log item exceeds " + Connection.MAX_MESSAGE_SIZE + " bytes");
-            }
-            fragments.writeBytes(bytes);
-        }
-
         private ControllerMessage.MetadataUpdate joinFragments(ControllerMessage.MetadataUpdate update) {
             if (fragments.size() == 0 || update.items().isEmpty()) {
                 return update;
             }
             List<ControllerMessage.LogItem> items = new ArrayList<>(update.items());
-            addFragment(items.getFirst().bytes());
+            fragments.writeBytes(items.getFirst().bytes());
             items.set(0, items.getFirst().replaceBytes(fragments.toByteArray()));
             fragments = new ByteArrayOutputStream();
             return new ControllerMessage.MetadataUpdate(items);

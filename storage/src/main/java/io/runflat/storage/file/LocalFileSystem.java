@@ -155,9 +155,13 @@ public final class LocalFileSystem implements FileSystem {
 
     @Override
     public List<String> listDirectory(Path directory) throws IOException {
-        try (Stream<Path> entries = openWithRetries(() -> Files.list(directory))) {
-            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
-        }
+        return openWithRetries(() -> {
+            try (Stream<Path> entries = Files.list(directory)) {
+                return entries.map(entry -> entry.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
     }
 
     @Override
