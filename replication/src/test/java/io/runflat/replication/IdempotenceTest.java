@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.storage.StorageConfig;
 import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.replication.admission.AdmissionRules;
 import io.runflat.storage.ProducerHistory;
@@ -297,8 +298,8 @@ class IdempotenceTest {
     }
 
     @Test
-    void idleProducersExpireEarlyOnlyAboveTheLimit() {
-        appendFromNewProducers(0, TestBroker.MAX_PRODUCER_COUNT);
+    void idleProducersExpireEarlyOnlyNearTheLimit() {
+        appendFromNewProducers(0, 2 * TestBroker.MAX_PRODUCER_COUNT / 3);
         cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(16));
         ProducerHistory history = cluster.getBroker(2).getLog().getProducerHistory();
         assertThat(history.containsProducer(0)).isTrue();
@@ -310,9 +311,9 @@ class IdempotenceTest {
     }
 
     @Test
-    void newProducerWaitsAtTwiceTheLimitWhileKnownOnesContinue() {
+    void newProducerWaitsAtTheLimitWhileKnownOnesContinue() {
         TestBroker leader = cluster.getBroker(1);
-        appendFromNewProducers(100, 2 * TestBroker.MAX_PRODUCER_COUNT);
+        appendFromNewProducers(100, TestBroker.MAX_PRODUCER_COUNT);
         cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(14));
         assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.TOO_MANY_PRODUCERS);
         assertThat(cluster.waitForResult(leader.append(0, 100, 0, 0)).baseOffset)
@@ -322,6 +323,22 @@ class IdempotenceTest {
 
         cluster.scheduler.runForMs(TimeUnit.MINUTES.toMillis(2));
         assertThat(sendAndWait(0, 0).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void expiredProducerContinuesAtOnceWhileItsRowIsRetained() {
+        TestBroker leader = cluster.getBroker(2);
+        leader.storageConfig = leader.storageConfig.withRetainedProducerCount(1).withTiming(new StorageConfig.Timing(100, 500, 5_000, 2_500, 3_000, 1_000));
+        leader.crash();
+        leader.start();
+        cluster.electLeader(2, List.of(1, 2, 3));
+        sendAndWait(0, 0);
+        cluster.scheduler.runForMs(5_000);
+        assertThat(sendAndWait(0, 1).baseOffset).isEqualTo(1);
+
+        cluster.waitForResult(leader.append(0, PRODUCER_ID + 1, 0, 0));
+        cluster.scheduler.runForMs(5_000);
+        assertRetriable(0, 2, 2);
     }
 
     private void assertRetriable(int producerEpoch, int sequence, int attemptCount) {

@@ -1,5 +1,6 @@
 package io.runflat.storage;
 
+import io.runflat.common.TopicId;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import java.util.Collection;
@@ -37,8 +38,8 @@ public interface LogStore {
     /** Like {@link #hasCapacity}, but refuses catch-up data before its backlog makes the directory degraded. */
     boolean hasCatchUpCapacity(int sizeBytes);
 
-    /** Returns whether a leader may accept the first batch of a producer that its log does not know. */
-    boolean hasProducerCapacity();
+    /** Returns whether a leader of the topic may accept the first batch of a producer that its log does not know. */
+    boolean hasProducerCapacity(TopicId topicId);
 
     /** Runs {@code onGranted} on the shard's loop, never inline, when the directory's background budget covers the bytes. */
     void requestBudget(WorkClass workClass, long sizeBytes, Runnable onGranted);

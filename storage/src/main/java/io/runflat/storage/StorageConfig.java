@@ -15,9 +15,10 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      * @param budgetBytes the limit for log tails and the cold cache together
      * @param minChunkBytes the first allocation of a log, and the unit of all allocations
      * @param maxChunkBytes the largest allocation that holds several batches
-     * @param maxProducerCount above this many pairs of a producer and a log on the heap, idle producers expire early
+     * @param maxProducerCount the most pairs of a producer and a log that one topic may have; all have twice as many
+     * @param retainedProducerCount up to this many such pairs, expired producers stay
      */
-    public record Memory(long budgetBytes, int minChunkBytes, int maxChunkBytes, long maxProducerCount) {
+    public record Memory(long budgetBytes, int minChunkBytes, int maxChunkBytes, long maxProducerCount, long retainedProducerCount) {
         public Memory {
             requireAtLeast("maxProducerCount", maxProducerCount, 1);
             requireAtLeast("minChunkBytes", minChunkBytes, 1);
@@ -165,7 +166,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
                         Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB),
                         4 * KIB,
                         128 * KIB,
-                        DEFAULT_MAX_PRODUCER_COUNT),
+                        DEFAULT_MAX_PRODUCER_COUNT, 0),
                 new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(MIB, 2 * MIB, 32 * KIB, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
                 new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
@@ -176,7 +177,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     /** Returns sizes for simulations: a few hundred KB reach recycling, checkpoints, eviction and cold reads. */
     public static StorageConfig createTiny() {
         return new StorageConfig(
-                new Memory(128 * KIB, 256, 2 * KIB, DEFAULT_MAX_PRODUCER_COUNT),
+                new Memory(128 * KIB, 256, 2 * KIB, DEFAULT_MAX_PRODUCER_COUNT, 0),
                 new Wal(64 * KIB, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(8 * KIB, 4 * KIB, KIB, 2 * KIB, 64 * KIB),
                 new Sharing(KIB, 0.2, 2, 128 * KIB),
@@ -185,11 +186,15 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     }
 
     public StorageConfig withMemoryBudget(long budgetBytes) {
-        return withMemory(new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, memory.maxProducerCount));
+        return withMemory(new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, memory.maxProducerCount, memory.retainedProducerCount));
     }
 
     public StorageConfig withMaxProducerCount(long count) {
-        return withMemory(new Memory(memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, count));
+        return withMemory(new Memory(memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, count, memory.retainedProducerCount));
+    }
+
+    public StorageConfig withRetainedProducerCount(long count) {
+        return withMemory(new Memory(memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, memory.maxProducerCount, count));
     }
 
     private StorageConfig withMemory(Memory newMemory) {

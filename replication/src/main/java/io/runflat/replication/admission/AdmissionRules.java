@@ -2,6 +2,8 @@ package io.runflat.replication.admission;
 
 import static io.runflat.replication.admission.Decision.NO_TIMESTAMP;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
@@ -42,6 +44,8 @@ public final class AdmissionRules {
     /** The Java producer's retry backoff, which a rejection would cost. */
     private static final long PREDECESSOR_WAIT_MS = 100;
 
+    private static final long WARNING_INTERVAL_MS = 60_000;
+    private static final Logger LOG = LoggerFactory.getLogger(AdmissionRules.class);
     private static final Reject NOT_LEADER = new Reject(PartitionError.NOT_LEADER_OR_FOLLOWER);
 
     private final ReplicaState replica;
@@ -49,6 +53,7 @@ public final class AdmissionRules {
     private final AwaitedRetries awaitedRetries;
     private final BooleanSupplier isLeadershipExpected;
     private final Runnable resumeLater;
+    private long nextWarningMs;
 
     /** {@code resumeLater} has the held batches decided again in a later task. */
     AdmissionRules(
@@ -124,8 +129,15 @@ public final class AdmissionRules {
                 return Wait.FORWARDED_BATCHES;
             }
         } else if (!log.getProducerHistory().containsProducer(batch.identity.producerId())
-                && !replica.getStore().hasProducerCapacity()) {
+                && !replica.getStore().hasProducerCapacity(replica.getId().topicId())) {
             CodeProbes.recordHit("replication.new_producer_refused");
+            if (replica.getShard().getTimeMs() >= nextWarningMs) {
+                nextWarningMs = replica.getShard().getTimeMs() + WARNING_INTERVAL_MS;
+                LOG.warn(
+                        "{} refuses new producers, because its topic has reached its limit of producer IDs. Reuse"
+                                + " producers instead of creating them often, or increase the broker's heap",
+                        replica);
+            }
             return new Reject(PartitionError.TOO_MANY_PRODUCERS);
         }
         if (!earlier.containsReason(Wait.MEMORY)

@@ -41,6 +41,7 @@ record EventCounters(Role role) implements MetricSource {
             new NamedEvent("storage.segment_missing_at_start", Metric.STORAGE_DAMAGE_TOTAL, "segment_missing_at_start"),
             new NamedEvent("kafka.authorization_denied", Metric.AUTHORIZATION_DENIALS_TOTAL),
             new NamedEvent("storage.scrub_pass", Metric.SCRUB_PASSES_TOTAL),
+            new NamedEvent("replication.new_producer_refused", Metric.PRODUCER_LIMIT_REFUSALS_TOTAL),
             new NamedEvent("replication.range_lost", Metric.LOST_RANGES_TOTAL),
             new NamedEvent("replication.isr_shrink_proposed", Metric.ISR_SHRINK_PROPOSALS_TOTAL),
             new NamedEvent("replication.range_repaired", Metric.REPAIRED_RANGES_TOTAL));

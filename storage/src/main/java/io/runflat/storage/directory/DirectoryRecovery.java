@@ -1,5 +1,6 @@
 package io.runflat.storage.directory;
 
+import io.runflat.storage.log.ProducerQuota;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
@@ -254,7 +255,7 @@ public final class DirectoryRecovery {
                         context.config().segments().ioBytes() / 8.0,
                         context.clock().getMonotonicNanos()),
                 new AtomicLong(highestLogId),
-                new AtomicLong());
+                new ProducerQuota(context.config().memory()));
         List<ShardLogStore> stores = new ArrayList<>();
         for (int shard = 0; shard < shardLoops.size(); shard++) {
             stores.add(new ShardLogStore(

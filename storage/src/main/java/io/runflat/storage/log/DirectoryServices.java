@@ -19,4 +19,4 @@ public record DirectoryServices(
         SegmentReader segmentReader,
         TokenBucket scrubRate,
         AtomicLong highestLogId,
-        AtomicLong producerCount) {}
+        ProducerQuota producerQuota) {}

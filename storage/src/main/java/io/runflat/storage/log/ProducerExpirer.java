@@ -1,14 +1,16 @@
 package io.runflat.storage.log;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.TopicId;
 import io.runflat.storage.StorageConfig;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the producer state of one shard's logs. Above the directory's limit idle producers expire early, and above twice
- * that limit leaders admit no new ones. Owned by the shard's event loop.
+ * Reports the producer rows of one shard's logs to the {@link ProducerQuota}, and removes those of idle producers. Owned
+ * by the shard's event loop.
  */
 final class ProducerExpirer {
     /** Three times the longest default delivery timeout of the stock clients, so that retries are still recognized. */
@@ -16,43 +18,49 @@ final class ProducerExpirer {
 
     private static final int CHECKS_PER_TIMEOUT = 100;
 
-    private final StorageConfig config;
-    private final AtomicLong directoryCount;
-    private long shardCount;
+    private final long timeoutMs;
+    private final long earlyTimeoutMs;
+    private final ProducerQuota quota;
+    private Map<TopicId, Long> publishedCounts = Map.of();
     private long lastExpirationMs;
+    private long lastEarlyExpirationMs;
 
-    /** {@code directoryCount} sums the producers of all logs of the directory. */
-    ProducerExpirer(StorageConfig config, AtomicLong directoryCount, long nowMs) {
-        this.config = config;
-        this.directoryCount = directoryCount;
+    ProducerExpirer(StorageConfig config, ProducerQuota quota, long nowMs) {
+        this.timeoutMs = config.timing().producerExpirationMs();
+        this.earlyTimeoutMs = Math.min(timeoutMs, EARLY_EXPIRATION_MS);
+        this.quota = quota;
         this.lastExpirationMs = nowMs;
-    }
-
-    boolean hasCapacity() {
-        return directoryCount.get() / 2 < config.memory().maxProducerCount();
+        this.lastEarlyExpirationMs = nowMs;
     }
 
     void expireIfDue(Collection<WalBackedLog> logs, long nowMs) {
-        boolean exceedsLimit = directoryCount.get() > config.memory().maxProducerCount();
-        long timeoutMs =
-                Math.min(config.timing().producerExpirationMs(), exceedsLimit ? EARLY_EXPIRATION_MS : Long.MAX_VALUE);
-        if (nowMs - lastExpirationMs < timeoutMs / CHECKS_PER_TIMEOUT) {
+        if (nowMs - lastEarlyExpirationMs < earlyTimeoutMs / CHECKS_PER_TIMEOUT) {
             return;
         }
-        lastExpirationMs = nowMs;
-        if (exceedsLimit) {
-            CodeProbes.recordHit("storage.early_producer_expiration");
+        lastEarlyExpirationMs = nowMs;
+        // A forgotten producer needs two retries to continue, so rows stay while they take little memory.
+        boolean isDue = nowMs - lastExpirationMs >= timeoutMs / CHECKS_PER_TIMEOUT && !quota.canRetainExpiredRows();
+        if (isDue) {
+            lastExpirationMs = nowMs;
         }
         for (WalBackedLog log : logs) {
-            log.state.producers.expireProducers(nowMs - timeoutMs, log.getCommittedOffset());
+            if (quota.isNearLimit(log.getPartitionId().topicId())) {
+                CodeProbes.recordHit("storage.early_producer_expiration");
+                log.state.producers.expireProducers(nowMs - earlyTimeoutMs, log.getCommittedOffset());
+            } else if (isDue) {
+                log.state.producers.expireProducers(nowMs - timeoutMs, log.getCommittedOffset());
+            }
         }
     }
 
     void publishCount(Collection<WalBackedLog> logs) {
-        long count = logs.stream()
-                .mapToLong(log -> log.state.producers.getProducerCount())
-                .sum();
-        directoryCount.addAndGet(count - shardCount);
-        shardCount = count;
+        Map<TopicId, Long> counts = new HashMap<>();
+        for (WalBackedLog log : logs) {
+            counts.merge(log.getPartitionId().topicId(), (long) log.state.producers.getProducerCount(), Long::sum);
+        }
+        Map<TopicId, Long> changes = new HashMap<>(counts);
+        publishedCounts.forEach((topicId, count) -> changes.merge(topicId, -count, Long::sum));
+        changes.forEach(quota::addRows);
+        publishedCounts = counts;
     }
 }

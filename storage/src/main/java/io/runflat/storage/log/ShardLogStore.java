@@ -2,6 +2,7 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
+import io.runflat.common.TopicId;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
@@ -68,7 +69,7 @@ public final class ShardLogStore implements LogStore {
 
         this.lastRetentionMs = shard.getTickTimeMs();
         this.clusterClock = new ClusterClock(loop.getClock(), Integer.MAX_VALUE);
-        this.producerExpirer = new ProducerExpirer(config, services.producerCount(), shard.getTickTimeMs());
+        this.producerExpirer = new ProducerExpirer(config, services.producerQuota(), shard.getTickTimeMs());
         this.backlogBytes = memory.getFlushableBytes();
         this.scrubber = new Scrubber(shard, logs.values());
         damagePublisher.publishDamage(
@@ -131,8 +132,8 @@ public final class ShardLogStore implements LogStore {
     }
 
     @Override
-    public boolean hasProducerCapacity() {
-        return producerExpirer.hasCapacity();
+    public boolean hasProducerCapacity(TopicId topicId) {
+        return services.producerQuota().hasCapacity(topicId);
     }
 
     @Override
