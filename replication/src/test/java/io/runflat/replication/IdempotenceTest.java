@@ -2,10 +2,10 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.storage.StorageConfig;
 import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.replication.admission.AdmissionRules;
 import io.runflat.storage.ProducerHistory;
+import io.runflat.storage.StorageConfig;
 import io.runflat.storage.history.ProducerTable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -328,7 +328,9 @@ class IdempotenceTest {
     @Test
     void expiredProducerContinuesAtOnceWhileItsRowIsRetained() {
         TestBroker leader = cluster.getBroker(2);
-        leader.storageConfig = leader.storageConfig.withRetainedProducerCount(1).withTiming(new StorageConfig.Timing(100, 500, 5_000, 2_500, 3_000, 1_000));
+        leader.storageConfig = leader.storageConfig
+                .withRetainedProducerCount(1)
+                .withTiming(new StorageConfig.Timing(100, 500, 5_000, 2_500, 3_000, 1_000));
         leader.crash();
         leader.start();
         cluster.electLeader(2, List.of(1, 2, 3));

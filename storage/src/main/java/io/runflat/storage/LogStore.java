@@ -1,8 +1,8 @@
 package io.runflat.storage;
 
-import io.runflat.common.TopicId;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 

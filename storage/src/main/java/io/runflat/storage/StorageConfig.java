@@ -18,7 +18,8 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      * @param maxProducerCount the most pairs of a producer and a log that one topic may have; all have twice as many
      * @param retainedProducerCount up to this many such pairs, expired producers stay
      */
-    public record Memory(long budgetBytes, int minChunkBytes, int maxChunkBytes, long maxProducerCount, long retainedProducerCount) {
+    public record Memory(
+            long budgetBytes, int minChunkBytes, int maxChunkBytes, long maxProducerCount, long retainedProducerCount) {
         public Memory {
             requireAtLeast("maxProducerCount", maxProducerCount, 1);
             requireAtLeast("minChunkBytes", minChunkBytes, 1);
@@ -166,7 +167,8 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
                         Math.clamp(machineMemoryBytes / 4, 128L * MIB, 2 * GIB),
                         4 * KIB,
                         128 * KIB,
-                        DEFAULT_MAX_PRODUCER_COUNT, 0),
+                        DEFAULT_MAX_PRODUCER_COUNT,
+                        0),
                 new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(MIB, 2 * MIB, 32 * KIB, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
                 new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
@@ -186,15 +188,22 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     }
 
     public StorageConfig withMemoryBudget(long budgetBytes) {
-        return withMemory(new Memory(budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, memory.maxProducerCount, memory.retainedProducerCount));
+        return withMemory(new Memory(
+                budgetBytes,
+                memory.minChunkBytes,
+                memory.maxChunkBytes,
+                memory.maxProducerCount,
+                memory.retainedProducerCount));
     }
 
     public StorageConfig withMaxProducerCount(long count) {
-        return withMemory(new Memory(memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, count, memory.retainedProducerCount));
+        return withMemory(new Memory(
+                memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, count, memory.retainedProducerCount));
     }
 
     public StorageConfig withRetainedProducerCount(long count) {
-        return withMemory(new Memory(memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, memory.maxProducerCount, count));
+        return withMemory(new Memory(
+                memory.budgetBytes, memory.minChunkBytes, memory.maxChunkBytes, memory.maxProducerCount, count));
     }
 
     private StorageConfig withMemory(Memory newMemory) {

@@ -2,8 +2,6 @@ package io.runflat.replication.admission;
 
 import static io.runflat.replication.admission.Decision.NO_TIMESTAMP;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
@@ -23,6 +21,8 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides whether a batch is appended, is a duplicate, waits or is rejected. Changes neither the log nor any history. */
 public final class AdmissionRules {

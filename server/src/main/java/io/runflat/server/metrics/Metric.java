@@ -82,7 +82,8 @@ enum Metric {
     STORAGE_DAMAGE_TOTAL(BROKER, COUNTER, "Detections of damaged or lost data.", "kind"),
     REPAIRED_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that were restored from another replica."),
     LOST_RANGES_TOTAL(BROKER, COUNTER, "Damaged offset ranges that no replica could supply."),
-    PRODUCER_LIMIT_REFUSALS_TOTAL(BROKER, COUNTER, "Batches of new producers that were refused at their topic's limit of producer IDs."),
+    PRODUCER_LIMIT_REFUSALS_TOTAL(
+            BROKER, COUNTER, "Batches of new producers that were refused at their topic's limit of producer IDs."),
     SCRUB_PASSES_TOTAL(BROKER, COUNTER, "Completed passes of the checksum scrub over a shard's logs in one directory."),
     DIRECTORY_DAMAGED_REPLICAS(BROKER, GAUGE, "Replicas with damage that is not repaired.", "directory"),
     ISR_SHRINK_PROPOSALS_TOTAL(

@@ -1,6 +1,5 @@
 package io.runflat.storage.directory;
 
-import io.runflat.storage.log.ProducerQuota;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
@@ -20,6 +19,7 @@ import io.runflat.storage.log.DirectoryServices;
 import io.runflat.storage.log.LogImage;
 import io.runflat.storage.log.LogReplayer;
 import io.runflat.storage.log.LogState;
+import io.runflat.storage.log.ProducerQuota;
 import io.runflat.storage.log.ShardLogStore;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.memory.ShardMemory;

@@ -2,11 +2,11 @@ package io.runflat.storage.log;
 
 import static io.runflat.common.Checks.checkState;
 
-import io.runflat.common.TopicId;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.StorageConfig;

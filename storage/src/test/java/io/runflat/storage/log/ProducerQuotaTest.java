@@ -10,7 +10,8 @@ final class ProducerQuotaTest {
     private static final long MAX_COUNT = 100_000;
     private static final TopicId OTHER_TOPIC = new TopicId(1, 0);
 
-    private final ProducerQuota quota = new ProducerQuota(StorageConfig.createTiny().withMaxProducerCount(MAX_COUNT).memory());
+    private final ProducerQuota quota = new ProducerQuota(
+            StorageConfig.createTiny().withMaxProducerCount(MAX_COUNT).memory());
 
     @Test
     void fullTopicNeitherRefusesNorExpiresTheProducersOfAnother() {
