@@ -1,6 +1,7 @@
 package io.runflat.bench.stress;
 
 import io.runflat.local.cluster.Node;
+import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -57,7 +58,7 @@ final class RawConnection implements AutoCloseable {
         // Closing resets the connection, which leaves no local port in TIME_WAIT.
         socket.setSoLinger(true, 0);
         socket.connect(new InetSocketAddress(Node.HOST, broker.port()));
-        input = new DataInputStream(socket.getInputStream());
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 4 * KEPT_RESPONSE_BYTES));
     }
 
     void sendFrames(byte[] frames) throws IOException {

@@ -86,6 +86,11 @@ final class RequestLoads {
                 connection.exchangeFrames(requests.get(nextIndex.getAndIncrement() % requests.size()));
             }
         });
+        // A short run does not reach every request.
+        context.addFinalCheck(() -> requests.stream()
+                .skip(nextIndex.get())
+                .forEach(request -> context.runConversation(
+                        context.getCluster().getNode(1), connection -> connection.exchangeFrames(request))));
     }
 
     /** All connections go to the first broker. Each sends what a stock client sends after it has lost a connection. */

@@ -45,6 +45,7 @@ final class StressContext implements AutoCloseable {
     private final LongAdder responseCount = new LongAdder();
     private final LongAdder closedCount = new LongAdder();
     private volatile boolean stopped;
+    private volatile boolean clientsEnded;
 
     StressContext(LocalCluster cluster, int scalePercent) {
         this.cluster = cluster;
@@ -149,6 +150,7 @@ final class StressContext implements AutoCloseable {
     }
 
     void runFinalChecks() {
+        clientsEnded = true;
         finalChecks.forEach(Runnable::run);
     }
 
@@ -174,11 +176,12 @@ final class StressContext implements AutoCloseable {
         });
     }
 
-    private void runConversation(Node broker, Conversation conversation) {
+    /** Runs {@code conversation} once, on a new connection. */
+    void runConversation(Node broker, Conversation conversation) {
         RawConnection connection = new RawConnection(broker, responseCount);
         connections.add(connection);
         try (connection) {
-            if (!stopped) {
+            if (!stopped || clientsEnded) {
                 connection.connectSocket();
                 conversation.sendRequests(connection);
             }

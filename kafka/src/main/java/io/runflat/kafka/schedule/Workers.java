@@ -58,7 +58,11 @@ public final class Workers {
             List<EventLoop> loops = IntStream.range(0, threadCount)
                     .mapToObj(index -> loopFactory.apply(prefix + index))
                     .toList();
-            int busyPercent = kind == Kind.REQUEST || kind == Kind.LOOKUP ? BACKGROUND_PERCENT : 100;
+            int busyPercent = switch (kind) {
+                case REQUEST -> BACKGROUND_PERCENT;
+                case LOOKUP -> 2 * BACKGROUND_PERCENT;
+                case DECOMPRESSION, BULK_DECOMPRESSION, SASL -> 100;
+            };
             executors.put(kind, new FairExecutor(loops, busyPercent, WORKER_COST_NANOS));
         }
         shardExecutors = createShardExecutors(shardLoops, 100);

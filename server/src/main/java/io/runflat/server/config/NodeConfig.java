@@ -34,6 +34,7 @@ public final class NodeConfig {
     private final SortedMap<Integer, Endpoint> voters;
     private final Listeners listeners;
     private final NodeSecurity security;
+    private final ConnectionBudget connectionBudget;
 
     private NodeConfig(SettingValues values, Machine machine, Consumer<String> warningHandler) {
         this.values = values;
@@ -43,10 +44,9 @@ public final class NodeConfig {
             throw values.createConflict(Settings.CONTROLLER_QUORUM_VOTERS, "two controllers have the same address");
         }
         listeners = getRole() == Role.BROKER ? validateBroker(machine) : validateController();
-        // A data directory fails if it cannot open a file, so clients must not take every descriptor.
-        values.deriveDefault(
-                SecuritySettings.MAX_CONNECTIONS, Math.clamp(machine.maxOpenFileCount() / 4 * 3, 1, Integer.MAX_VALUE));
-        security = new NodeSecurity(values, listeners, getRole(), warningHandler);
+        connectionBudget = new ConnectionBudget(machine);
+        values.deriveDefault(SecuritySettings.MAX_CONNECTIONS, connectionBudget.getDefaultClientCount());
+        security = new NodeSecurity(values, listeners, getRole(), connectionBudget, warningHandler);
         int metricsPort = findMetricsEndpoint().map(Endpoint::port).orElse(-1);
         if (listeners.bound().values().stream().anyMatch(endpoint -> endpoint.port() == metricsPort)) {
             throw values.createConflict(Settings.METRICS_LISTENER, "port " + metricsPort + " is also in listeners");
@@ -77,6 +77,11 @@ public final class NodeConfig {
 
     public Listeners getListeners() {
         return listeners;
+    }
+
+    /** The limit for connections to the internal listener that have not shown their protocol. */
+    public int getMaxUnidentifiedConnectionCount() {
+        return connectionBudget.getMaxUnidentifiedCount();
     }
 
     public NodeSecurity getSecurity() {
@@ -119,7 +124,8 @@ public final class NodeConfig {
                 values.findValue(Settings.BROKER_RACK).orElse(null),
                 listeners.advertised(),
                 listeners.getInternalEndpoint(),
-                values.getValue(Settings.SHARD_COUNT));
+                values.getValue(Settings.SHARD_COUNT),
+                Runtime.getRuntime().maxMemory());
         return new BrokerNodeConfig(identity, voters, createGroupConfig(), createTopicDefaults());
     }
 

@@ -36,7 +36,12 @@ public final class NodeSecurity {
     private final SecurityConfig clientConfig;
 
     /** Blocks on the disk. */
-    NodeSecurity(SettingValues values, Listeners listeners, Role role, Consumer<String> warningHandler) {
+    NodeSecurity(
+            SettingValues values,
+            Listeners listeners,
+            Role role,
+            ConnectionBudget budget,
+            Consumer<String> warningHandler) {
         this.values = values;
         this.listeners = listeners;
         this.controllerListenerName = role == Role.CONTROLLER
@@ -44,7 +49,9 @@ public final class NodeSecurity {
                 : values.getValue(Settings.CONTROLLER_LISTENER_NAMES).getFirst();
         checkOverrideNames();
         checkInternalProtocols();
-        this.clientConfig = role == Role.BROKER ? createClientConfig() : SecurityConfig.DISABLED;
+        this.clientConfig = role == Role.BROKER
+                ? createClientConfig(limitConnectionCount(budget, warningHandler))
+                : SecurityConfig.DISABLED;
         Stream.concat(listeners.bound().keySet().stream(), Stream.of(controllerListenerName))
                 .filter(name -> getProtocol(name).usesTls())
                 .forEach(name -> tlsContexts.computeIfAbsent(name, this::loadTlsContext));
@@ -99,15 +106,27 @@ public final class NodeSecurity {
     /** As in Kafka, a SASL listener asks for a certificate only if its own override says so. */
     private ClientAuth getClientAuth(String listenerName) {
         Setting<String> setting = SecuritySettings.CLIENT_AUTH;
-        if (getProtocol(listenerName).usesSasl()
-                && values.findOverrideText(listenerName, setting.name()).isEmpty()) {
-            return ClientAuth.NONE;
+        if (values.findOverrideText(listenerName, setting.name()).isEmpty()) {
+            if (getProtocol(listenerName).usesSasl()) {
+                return ClientAuth.NONE;
+            }
+            if (listenerName.equals(listeners.internalName()) && restrictsOtherListener()) {
+                return ClientAuth.REQUIRE;
+            }
         }
         return switch (values.getListenerValue(listenerName, setting)) {
             case "required" -> ClientAuth.REQUIRE;
             case "requested" -> ClientAuth.OPTIONAL;
             default -> ClientAuth.NONE;
         };
+    }
+
+    /** If so, the inter-broker listener must not be a way for anonymous clients around that listener's authentication. */
+    private boolean restrictsOtherListener() {
+        return listeners.bound().keySet().stream()
+                .filter(name -> !name.equals(listeners.internalName()))
+                .anyMatch(name -> values.findValue(SecuritySettings.AUTHORIZER).isPresent()
+                        || createListenerPolicy(name).isAuthenticating());
     }
 
     /** A misspelled listener name would silently drop a protection. */
@@ -142,7 +161,17 @@ public final class NodeSecurity {
         }
     }
 
-    private SecurityConfig createClientConfig() {
+    private int limitConnectionCount(ConnectionBudget budget, Consumer<String> warningHandler) {
+        int configuredCount = values.getValue(SecuritySettings.MAX_CONNECTIONS);
+        if (configuredCount > budget.getMaxClientCount()) {
+            warningHandler.accept("max.connections=" + configuredCount + " is lowered to " + budget.getMaxClientCount()
+                    + ", because this process may open only " + budget.machine().maxOpenFileCount()
+                    + " files (ulimit -n)");
+        }
+        return Math.min(configuredCount, budget.getMaxClientCount());
+    }
+
+    private SecurityConfig createClientConfig(int maxConnectionCount) {
         Map<String, SecurityConfig.Listener> policies = new TreeMap<>();
         listeners.bound().keySet().forEach(name -> policies.put(name, createListenerPolicy(name)));
         Optional<String> user = values.findValue(SecuritySettings.BOOTSTRAP_USER);
@@ -160,7 +189,7 @@ public final class NodeSecurity {
                 user.map(name -> new SecurityConfig.BootstrapUser(name, password.orElseThrow()))
                         .orElse(null),
                 new SecurityConfig.Limits(
-                        values.getValue(SecuritySettings.MAX_CONNECTIONS),
+                        maxConnectionCount,
                         values.getValue(SecuritySettings.MAX_CONNECTIONS_PER_IP),
                         values.findValue(SecuritySettings.CONNECTION_OVERRIDES).orElse(List.of()).stream()
                                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),

@@ -89,7 +89,7 @@ final class SecuritySettings {
             null,
             createChoice(List.of("none", "requested", "required"), ""),
             "none",
-            "Whether Kafka clients present a certificate. Nodes always do.");
+            "Whether Kafka clients present a certificate. Nodes always do. An `SSL` inter-broker listener beside one that authenticates requires it, unless its own override says otherwise.");
     static final Setting<PrincipalMapper> PRINCIPAL_MAPPING_RULES = define(
             "ssl.principal.mapping.rules",
             null,
@@ -165,7 +165,7 @@ final class SecuritySettings {
             BROKER,
             createIntRange(0, MAX_VALUE),
             null,
-            "Further client connections are closed at once. Connections between nodes do not count. Default: three quarters of the limit of open files.");
+            "Further client connections are closed at once. Connections between nodes do not count. Default: three quarters of the limit of open files, and at most one per 128 KiB of memory. It is lowered if the limit of open files cannot cover it.");
     static final Setting<Integer> MAX_CONNECTIONS_PER_IP = define(
             "max.connections.per.ip",
             BROKER,

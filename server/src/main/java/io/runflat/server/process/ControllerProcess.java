@@ -7,6 +7,7 @@ import io.runflat.controller.raft.RatisMetadataLog;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.ControllerNode;
 import io.runflat.transport.netty.NettyEventLoop;
+import io.runflat.transport.netty.UnidentifiedConnections;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /** A controller with one port, which serves Raft and the brokers. */
 final class ControllerProcess extends NodeProcess {
@@ -30,7 +30,8 @@ final class ControllerProcess extends NodeProcess {
     ControllerProcess(Path configFile, NodeConfig config, Consumer<String> fatalErrorHandler) {
         super(config, fatalErrorHandler);
         NettyEventLoop controllerLoop = startMonitoredLoop("controller");
-        ControllerConfig controllerConfig = config.createControllerConfig();
+        ControllerConfig controllerConfig = config.createControllerConfig()
+                .withHeapBytes(Runtime.getRuntime().maxMemory());
         voterReloader = new VoterReloader(configFile, controllerConfig.voters());
         Path directory = config.getDirectories().getFirst();
         log = new RatisMetadataLog(
@@ -60,7 +61,7 @@ final class ControllerProcess extends NodeProcess {
                     listener.getValue(),
                     raftLoop,
                     List.of(raftLoop),
-                    UnaryOperator.identity(),
+                    new UnidentifiedConnections(config.getMaxUnidentifiedConnectionCount())::limitInitializer,
                     transport::acceptChannel);
         }
         voterReloader.start();

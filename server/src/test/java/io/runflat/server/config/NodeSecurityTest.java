@@ -80,6 +80,32 @@ class NodeSecurityTest {
     }
 
     @Test
+    void lowersMaxConnectionsToWhatTheFileLimitCovers() throws Exception {
+        NodeConfig config = parseConfig("listeners=PLAINTEXT://:1&max.connections=5000");
+
+        assertThat(config.getSecurity().getClientConfig().limits().maxConnectionCount()
+                        + config.getMaxUnidentifiedConnectionCount())
+                .isEqualTo(4_096 - 384);
+        assertThat(warnings).singleElement().asString().contains("max.connections=5000 is lowered");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            allow.everyone.if.no.acl.found=true | true
+            ssl.client.auth=none | true
+            listener.name.b.ssl.client.auth=none | false
+            listener.security.protocol.map=A:SSL,B:SSL,CONTROLLER:SSL | false
+            listeners=B://:2 | false
+            """)
+    void interBrokerListenerAuthenticatesBesideOneThatDoes(String overrides, boolean authenticates) throws Exception {
+        NodeConfig config = parseConfig(TLS + overrides);
+
+        assertThat(config.getSecurity().getClientConfig().listeners().get("B").isAuthenticating())
+                .isEqualTo(authenticates);
+        assertThat(warnings).noneMatch(warning -> warning.contains("unauthenticated clients"));
+    }
+
+    @Test
     void configurationOfTheFrontEndDoesNotPrintSecrets() throws Exception {
         NodeConfig config = parseConfig(TLS
                 + "sasl.bootstrap.user=admin&sasl.bootstrap.password=s3cret&listener.name.a.ssl.key.password=s3cret");
