@@ -37,3 +37,8 @@ The first threshold missed a single pause of 50 ms. Bandwidth was never the scar
 With a plain cubic curve, a rate that a stall had driven to the minimum was only at 171 MB/s a minute later. The exponent is cubic now, and
 the plateau is 4 s at the minimum rate. Shortening it after any repeated reduction failed: the fast curve overshot, which repeated the
 reduction, and the volume was paused for 3.6% of the time.
+
+## A priority inversion
+
+The first test for a write backlog was pinned memory, as before. The simulator showed catch-up taking 30 s in 2 of 1,350 seeds. Pinned memory includes
+uncommitted data, which can be waiting for a follower whose catch-up needs this directory's cold reads. Only data that waits for the disk counts now.

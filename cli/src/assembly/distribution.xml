@@ -27,8 +27,10 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <!-- The docs link to these. -->
+        <include>experiments/*/README.md</include>
         <include>journal/**</include>
         <include>spec/README.md</include>
+        <include>tools/fault-run/README.md</include>
         <include>tools/mutations.toml</include>
       </includes>
     </fileSet>

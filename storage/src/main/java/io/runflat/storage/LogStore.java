@@ -49,6 +49,4 @@ public interface LogStore {
 
     /** The number of scrub passes over this shard's segments that this process has completed. */
     long getScrubPassCount();
-
-    boolean hasSpareBandwidth();
 }

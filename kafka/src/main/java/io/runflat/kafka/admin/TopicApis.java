@@ -250,7 +250,7 @@ public final class TopicApis implements ApiFamily {
     private static void describeCreatedTopic(
             CreateTopicsRequest.CreatedTopic topic, CreatableTopicResult result, Permissions permissions) {
         result.setTopicId(TopicReference.convertToUuid(topic.topicId()));
-        if (!permissions.isAllowedOnTopic(AclOperation.DESCRIBE_CONFIGS, result.name())) {
+        if (!permissions.hasTopicOperation(AclOperation.DESCRIBE_CONFIGS, result.name())) {
             result.setTopicConfigErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
             return;
         }

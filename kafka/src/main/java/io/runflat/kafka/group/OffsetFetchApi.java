@@ -165,7 +165,7 @@ final class OffsetFetchApi implements ApiFamily {
         Map<TopicId, OffsetFetchResponseTopics> topics = new LinkedHashMap<>();
         offsets.forEach((partitionId, offset) -> {
             TopicInfo topic = image.topics().get(partitionId.topicId());
-            if (topic != null && permissions.isAllowedOnTopic(AclOperation.DESCRIBE, topic.name())) {
+            if (topic != null && permissions.hasTopicOperation(AclOperation.DESCRIBE, topic.name())) {
                 topics.computeIfAbsent(
                                 topic.id(),
                                 id -> new OffsetFetchResponseTopics()

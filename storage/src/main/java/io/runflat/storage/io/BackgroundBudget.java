@@ -91,22 +91,24 @@ public final class BackgroundBudget {
                 : new BackgroundLimit(controller.getLimit(nowNanos), controller.getReason(nowNanos), grantedBytes);
     }
 
+    /** Called periodically while the disk does not keep up with the writes that live traffic needs. */
+    public synchronized void recordWriteBacklog() {
+        controller.reduceLimit(Reason.WRITE_BACKLOG, clock.getMonotonicNanos());
+    }
+
     /** Returns whether slowing background work cannot relieve the volume any further. */
     synchronized boolean isAtMinimum() {
         return controller.isAtMinimum(clock.getMonotonicNanos());
     }
 
     /** Records the state of a shard that takes appends. Returns whether background work is running. */
-    synchronized boolean recordSample(EventLoop loop, long loopDelayNanos, long walWaitNanos, boolean hasBacklog) {
+    synchronized boolean recordSample(EventLoop loop, long loopDelayNanos, long walWaitNanos) {
         long nowNanos = clock.getMonotonicNanos();
         // The shards' samples interleave, so each stands for the time since the previous one of any shard.
         long weightNanos = findLiveLoop(nowNanos) == null ? 0 : nowNanos - sampleNanos;
         liveLoop = loop;
         sampleNanos = nowNanos;
         controller.recordDelay(loopDelayNanos, walWaitNanos, weightNanos / 1e9, nowNanos);
-        if (hasBacklog) {
-            controller.reduceLimit(Reason.WRITE_BACKLOG, nowNanos);
-        }
         return !controller.isIdle(nowNanos);
     }
 

@@ -15,17 +15,15 @@ public final class DelayProbe {
     private final BackgroundBudget budget;
     private final EventLoop loop;
     private final LongUnaryOperator walWaitNanos;
-    private final BooleanSupplier hasWriteBacklog;
     private boolean appending;
     private boolean timerScheduled;
 
     /** {@code walWaitNanos} maps the current time to the age of the oldest unsynced append. */
     public DelayProbe(
-            BackgroundBudget budget, EventLoop loop, LongUnaryOperator walWaitNanos, BooleanSupplier hasWriteBacklog) {
+            BackgroundBudget budget, EventLoop loop, LongUnaryOperator walWaitNanos) {
         this.budget = budget;
         this.loop = loop;
         this.walWaitNanos = walWaitNanos;
-        this.hasWriteBacklog = hasWriteBacklog;
     }
 
     /** Without appends there is no live traffic to protect, and the probe stops. */
@@ -47,7 +45,7 @@ public final class DelayProbe {
     private void recordSample(long deadlineNanos) {
         long nowNanos = loop.getClock().getMonotonicNanos();
         boolean hasBackgroundWork = budget.recordSample(
-                loop, nowNanos - deadlineNanos, walWaitNanos.applyAsLong(nowNanos), hasWriteBacklog.getAsBoolean());
+                loop, nowNanos - deadlineNanos, walWaitNanos.applyAsLong(nowNanos));
         scheduleSample(hasBackgroundWork ? INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
     }
 }

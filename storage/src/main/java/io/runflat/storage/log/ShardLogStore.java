@@ -61,7 +61,7 @@ public final class ShardLogStore implements LogStore {
         this.submitter = shard.submitter;
         this.flusher = new SegmentFlusher(shard, config);
         this.delayProbe =
-                new DelayProbe(services.context().budget(), loop, submitter::getStallNanos, this::hasWriteBacklog);
+                new DelayProbe(services.context().budget(), loop, submitter::getStallNanos);
         this.coldCache = new ColdCache(
                 services,
                 loop,
@@ -209,12 +209,6 @@ public final class ShardLogStore implements LogStore {
         return log;
     }
 
-    private boolean hasWriteBacklog() {
-        return status.getHealth() == DirectoryHealth.DEGRADED
-                || !isBacklogBelow(config.memory().getPinnedLimitBytes() / 5 * 2)
-                || services.walFiles().getLiveFraction() >= 0.8;
-    }
-
     /** Counts all pinned memory, unless none of this shard's waits for the disk: then waiting would release nothing. */
     private boolean isBacklogBelow(long limitBytes) {
         return memory.getBudget().getPinnedBytes() < limitBytes
@@ -255,10 +249,5 @@ public final class ShardLogStore implements LogStore {
         if (status.isFull() && walStallMs >= config.timing().stallTimeoutMs()) {
             shard.deleteSegmentsBeforeDurable();
         }
-    }
-
-    @Override
-    public boolean hasSpareBandwidth() {
-        return !hasWriteBacklog();
     }
 }

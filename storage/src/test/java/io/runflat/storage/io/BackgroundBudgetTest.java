@@ -27,7 +27,7 @@ final class BackgroundBudgetTest {
     private long walWaitNanos;
     private boolean hasBacklog;
     private int grantCount;
-    private final DelayProbe probe = new DelayProbe(budget, loop, _ -> walWaitNanos, () -> hasBacklog);
+    private final DelayProbe probe = new DelayProbe(budget, loop, _ -> walWaitNanos);
 
     @Test
     void workStartsSlowlyAndIsThenUnlimitedOnAResponsiveShard() {
@@ -169,6 +169,9 @@ final class BackgroundBudgetTest {
                         grantCount++;
                     });
                 }
+            }
+            if (hasBacklog) {
+                budget.recordWriteBacklog();
             }
             simulation.runForMs(1);
         }
