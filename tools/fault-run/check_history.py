@@ -13,7 +13,14 @@ SOCKET_TIMEOUT_S = 3
 # Covers the offset between the machines' clocks, and the polling of the fault control file.
 CLOCK_MARGIN_S = 0.2
 FAULTS_WITHOUT_WRITES = {"down", "pause", "stall", "stall-all", "io-error"}
-DATA_LOSS_ERRORS = {"_AUTO_OFFSET_RESET", "_LOG_TRUNCATION", "OFFSET_OUT_OF_RANGE", "_BAD_MSG", "INVALID_MSG", "_BAD_COMPRESSION"}
+DATA_LOSS_ERRORS = {
+    "_AUTO_OFFSET_RESET",
+    "_LOG_TRUNCATION",
+    "OFFSET_OUT_OF_RANGE",
+    "_BAD_MSG",
+    "INVALID_MSG",
+    "_BAD_COMPRESSION",
+}
 
 
 def read_events(path):
@@ -23,10 +30,19 @@ def read_events(path):
 
 def find_outages(node_events, replicas):
     """Returns the disjoint, sorted intervals in which at least two of the replicas could not write."""
-    intervals = [event for event in node_events
-                 if event["event"] == "interval" and event["kind"] in FAULTS_WITHOUT_WRITES and event["node"] in replicas]
-    overlaps = [(max(first["start_time"], second["start_time"]) + CLOCK_MARGIN_S, min(first["time"], second["time"]) - CLOCK_MARGIN_S)
-                for first, second in itertools.combinations(intervals, 2) if first["node"] != second["node"]]
+    intervals = [
+        event
+        for event in node_events
+        if event["event"] == "interval" and event["kind"] in FAULTS_WITHOUT_WRITES and event["node"] in replicas
+    ]
+    overlaps = [
+        (
+            max(first["start_time"], second["start_time"]) + CLOCK_MARGIN_S,
+            min(first["time"], second["time"]) - CLOCK_MARGIN_S,
+        )
+        for first, second in itertools.combinations(intervals, 2)
+        if first["node"] != second["node"]
+    ]
     outages = []
     for start_time, end_time in sorted(overlap for overlap in overlaps if overlap[0] < overlap[1]):
         if outages and start_time <= outages[-1][1]:
@@ -179,7 +195,9 @@ class HistoryChecker:
                         late_commits.add((partition, offset))
         self.counts["group resumptions"] = len(resumptions)
         for assign_time, partition, offset in resumptions:
-            _, committed_offset = max((commit for commit in commits[partition] if commit[0] < assign_time), default=(0, 0))
+            _, committed_offset = max(
+                (commit for commit in commits[partition] if commit[0] < assign_time), default=(0, 0)
+            )
             if offset < committed_offset and (partition, offset) in late_commits:
                 self.counts["offsets from an earlier indeterminate commit"] += 1
             elif offset < committed_offset:
@@ -227,7 +245,9 @@ class HistoryChecker:
             elif kind == "delete-ack":
                 acknowledged_offset = fields[0]
             elif kind == "log-start" and not acknowledged_offset <= fields[0] <= requested_offset:
-                self.report_violation("WRONG_LOG_START", path.stem, event_time, fields[0], acknowledged_offset, requested_offset)
+                self.report_violation(
+                    "WRONG_LOG_START", path.stem, event_time, fields[0], acknowledged_offset, requested_offset
+                )
 
     def check_broker_lists(self, path):
         """After an empty list, librdkafka discards all brokers and never reconnects."""
@@ -240,14 +260,29 @@ class HistoryChecker:
             is_expected_exit = event.get("last_fault") == "io-error"
             if event["event"] == "shutdown-timeout" or (event["event"] == "exit" and not is_expected_exit):
                 self.report_violation("NODE_EXITED", event)
-        faults = {(event["index"], event["event"], "controller" if event["node"] > 100 else "broker", event["kind"],
-                   len(event.get("targets", [0]))) for event in self.node_events if "index" in event}
+        faults = {
+            (
+                event["index"],
+                event["event"],
+                "controller" if event["node"] > 100 else "broker",
+                event["kind"],
+                len(event.get("targets", [0])),
+            )
+            for event in self.node_events
+            if "index" in event
+        }
         self.counts.update(f"{event} {role} {kind} x{node_count}" for _, event, role, kind, node_count in faults)
 
     def check_all(self):
-        for prefix, check in [("final", self.check_final_log), ("producer", self.check_producer), ("tail", self.check_tail_consumer),
-                              ("committer", self.check_committer), ("churn", self.check_topic_churn),
-                              ("deleter", self.check_log_start), ("metadata", self.check_broker_lists)]:
+        for prefix, check in [
+            ("final", self.check_final_log),
+            ("producer", self.check_producer),
+            ("tail", self.check_tail_consumer),
+            ("committer", self.check_committer),
+            ("churn", self.check_topic_churn),
+            ("deleter", self.check_log_start),
+            ("metadata", self.check_broker_lists),
+        ]:
             for path in self.list_histories(prefix):
                 check(path)
         for record_id, position in self.positions.items():

@@ -33,11 +33,25 @@ COMMON_KINDS = ["kill", "kill", "pause", "pause", "stop", "stall", "stall-all", 
 def build_schedule(seed, duration_s):
     """Yields (start_s, kind, targets, length_s). Faults that destroy data are at least 75 s apart."""
     rng = random.Random(seed)
-    destructive_faults = itertools.cycle([
-        ("wipe", [1]), ("wipe", [101]), ("old-disk", [2]), ("corrupt", [3]), ("old-disk", [102]),
-        ("wipe", [4]), ("wipe", [103]), ("old-disk", [1]), ("corrupt", [3]), ("old-disk", [101]),
-        ("wipe", [2]), ("wipe", [102]), ("old-disk", [4]), ("corrupt", [3]), ("old-disk", [103]),
-    ])
+    destructive_faults = itertools.cycle(
+        [
+            ("wipe", [1]),
+            ("wipe", [101]),
+            ("old-disk", [2]),
+            ("corrupt", [3]),
+            ("old-disk", [102]),
+            ("wipe", [4]),
+            ("wipe", [103]),
+            ("old-disk", [1]),
+            ("corrupt", [3]),
+            ("old-disk", [101]),
+            ("wipe", [2]),
+            ("wipe", [102]),
+            ("old-disk", [4]),
+            ("corrupt", [3]),
+            ("old-disk", [103]),
+        ]
+    )
     start_s = 0
     while True:
         destructive_kind, destructive_targets = next(destructive_faults)
@@ -47,7 +61,10 @@ def build_schedule(seed, duration_s):
             (rng.choice(COMMON_KINDS + ["throttle"]), rng.sample(BROKER_IDS, 1)),
             (rng.choice(COMMON_KINDS + ["throttle"]), rng.sample(BROKER_IDS, 1)),
             (rng.choice(COMMON_KINDS), rng.sample(BROKER_IDS, rng.choice([2, 2, 4]))),
-            (rng.choice(COMMON_KINDS), rng.choice([[ACTIVE_CONTROLLER], rng.sample(CONTROLLER_IDS, rng.randint(1, 3))])),
+            (
+                rng.choice(COMMON_KINDS),
+                rng.choice([[ACTIVE_CONTROLLER], rng.sample(CONTROLLER_IDS, rng.randint(1, 3))]),
+            ),
             ("control-delay", rng.sample(BROKER_IDS, 3)),
         ]
         rng.shuffle(faults)
@@ -102,16 +119,25 @@ class Node:
 
     def write_config(self):
         voters = ",".join(f"{i}@{host}:9093" for i, host in zip(CONTROLLER_IDS, self.options.controllers.split(",")))
-        lines = [f"node.id={self.options.node_id}", "cluster.id=fault-run", f"controller.quorum.voters={voters}",
-                 f"log.dirs={self.data_directory}", f"fault.injection.control.file={self.control_file}",
-                 "metrics.listener=127.0.0.1:9404"]
+        lines = [
+            f"node.id={self.options.node_id}",
+            "cluster.id=fault-run",
+            f"controller.quorum.voters={voters}",
+            f"log.dirs={self.data_directory}",
+            f"fault.injection.control.file={self.control_file}",
+            "metrics.listener=127.0.0.1:9404",
+        ]
         host = self.options.host
         if self.options.node_id in CONTROLLER_IDS:
             lines += ["process.roles=controller", "listeners=CONTROLLER://0.0.0.0:9093"]
         else:
-            lines += ["process.roles=broker", "listeners=CLIENT://0.0.0.0:9092,INTERNAL://0.0.0.0:9094",
-                      f"advertised.listeners=CLIENT://{host}:9092,INTERNAL://{host}:9094",
-                      "inter.broker.listener.name=INTERNAL", "auto.create.topics.enable=false"]
+            lines += [
+                "process.roles=broker",
+                "listeners=CLIENT://0.0.0.0:9092,INTERNAL://0.0.0.0:9094",
+                f"advertised.listeners=CLIENT://{host}:9092,INTERNAL://{host}:9094",
+                "inter.broker.listener.name=INTERNAL",
+                "auto.create.topics.enable=false",
+            ]
         self.config_file.write_text("\n".join(lines) + "\n")
 
     def set_injected_fault(self, setting):
@@ -189,13 +215,13 @@ class Node:
     def wait_until_healthy(self):
         command = [self.options.launcher, "cluster", "status", "--command-config", self.config_file, "--wait", "35s"]
         with open(self.options.output / "status.log", "a") as log:
-            return subprocess.run(command, stdout=log, stderr=log).returncode == 0
+            return subprocess.run(command, stdout=log, stderr=log, check=False).returncode == 0
 
     def apply_fault(self, kind, targets, length_s, index):
-        if kind in ("wipe", "old-disk", "corrupt"):
-            if (kind == "old-disk" and not self.copy_directory.exists()) or not self.wait_until_healthy():
-                self.log_event("skipped", kind=kind, index=index)
-                return
+        lacks_copy = kind == "old-disk" and not self.copy_directory.exists()
+        if kind in ("wipe", "old-disk", "corrupt") and (lacks_copy or not self.wait_until_healthy()):
+            self.log_event("skipped", kind=kind, index=index)
+            return
         self.log_event("fault", kind=kind, targets=targets, index=index)
         if kind in INJECTED_FAULTS:
             self.set_injected_fault(INJECTED_FAULTS[kind])
@@ -250,7 +276,9 @@ class Node:
         while True:
             time.sleep(2)
             pid = self.process.pid
-            counters = [line for line in fetch_metrics().splitlines() if line.startswith("runflat_") and "_total" in line]
+            counters = [
+                line for line in fetch_metrics().splitlines() if line.startswith("runflat_") and "_total" in line
+            ]
             if counters and pid == self.process.pid:
                 (self.options.output / f"counters-{pid}.txt").write_text("\n".join(counters) + "\n")
 
@@ -268,7 +296,9 @@ class Node:
         self.start_process()
         threading.Thread(target=self.save_metrics, daemon=True).start()
         last_fault = None
-        for index, (start_s, kind, targets, length_s) in enumerate(build_schedule(self.options.seed, self.options.duration)):
+        for index, (start_s, kind, targets, length_s) in enumerate(
+            build_schedule(self.options.seed, self.options.duration)
+        ):
             start_time = self.options.start_at + start_s
             if start_time < time.time() - 2:
                 continue
@@ -289,7 +319,9 @@ def main():
     parser.add_argument("--node-id", type=int, required=True, choices=BROKER_IDS + CONTROLLER_IDS)
     parser.add_argument("--host", required=True, help="advertised host name")
     parser.add_argument("--controllers", required=True, help="the three controllers' hosts, comma-separated")
-    parser.add_argument("--volume", type=Path, required=True, help="a dedicated file system, which faults fill and wipe")
+    parser.add_argument(
+        "--volume", type=Path, required=True, help="a dedicated file system, which faults fill and wipe"
+    )
     parser.add_argument("--state", type=Path, required=True, help="directory on another volume, for the old disk copy")
     parser.add_argument("--output", type=Path, required=True, help="directory for logs, events and counters")
     parser.add_argument("--seed", type=int, required=True)

@@ -16,11 +16,16 @@ def build_histories(stored_sequences=(0, 1, 2)):
     """Three records are acknowledged, and every reader agrees on stored_sequences."""
     offsets = {sequence: stored_sequences.index(sequence) for sequence in stored_sequences}
     return {
-        "producer": [["send", 10, f"p:{i}", 0] for i in range(3)] + [["ack", 11, f"p:{i}", 0, offsets.get(i)] for i in range(3)],
+        "producer": [["send", 10, f"p:{i}", 0] for i in range(3)]
+        + [["ack", 11, f"p:{i}", 0, offsets.get(i)] for i in range(3)],
         "final": [["log-end", 20, [len(stored_sequences)], [[1, 2, 3]]], *build_reads(stored_sequences)],
         "tail": build_reads(stored_sequences),
         "member": [["assign", 9, [0]], *build_reads(stored_sequences), ["commit", 13, "g", 0, 2, True, 12.9]],
-        "committer": [["commit", 1, "g", 0, 1, True, 1], ["commit", 2, "g", 0, 2, True, 2], ["offsets", 3, "g", [[0, 2]]]],
+        "committer": [
+            ["commit", 1, "g", 0, 1, True, 1],
+            ["commit", 2, "g", 0, 2, True, 2],
+            ["offsets", 3, "g", [[0, 2]]],
+        ],
         "deleter": [["delete-request", 1, 5], ["delete-ack", 1, 5], ["delete-request", 2, 9], ["log-start", 3, 9]],
         "metadata": [["broker-count", 1, 4]],
         "churn": [["churn-read", 1, 1, ["1:0"]], ["commit", 1, "g", 0, 1, True, 1], ["churn-offset", 2, 2, -1]],
@@ -30,7 +35,9 @@ def build_histories(stored_sequences=(0, 1, 2)):
 def find_violations(histories, node_events=(), producer_log=""):
     with tempfile.TemporaryDirectory() as directory:
         for name, events in histories.items():
-            Path(directory, f"{name}.jsonl").write_text("".join(json.dumps(event) + "\n" for event in [*events, ["done", 99]]))
+            Path(directory, f"{name}.jsonl").write_text(
+                "".join(json.dumps(event) + "\n" for event in [*events, ["done", 99]])
+            )
         Path(directory, "producer.log").write_text(producer_log)
         checker = HistoryChecker(Path(directory), node_events)
         checker.check_all()
@@ -42,15 +49,24 @@ class HistoryCheckerTest(unittest.TestCase):
         self.assertEqual(find_violations(build_histories()), set())
 
     def test_detects_wrong_log(self):
-        for expected, sequences in [("DUPLICATE_RECORD", [0, 1, 1, 2]), ("LOST_RECORD", [0, 2]),
-                                    ("REORDERED_RECORD", [0, 2, 1]), ("INVENTED_RECORD", [0, 1, 2, 3])]:
+        for expected, sequences in [
+            ("DUPLICATE_RECORD", [0, 1, 1, 2]),
+            ("LOST_RECORD", [0, 2]),
+            ("REORDERED_RECORD", [0, 2, 1]),
+            ("INVENTED_RECORD", [0, 1, 2, 3]),
+        ]:
             with self.subTest(expected):
                 self.assertEqual(find_violations(build_histories(sequences)), {expected})
 
     def test_detects_wrong_tail_reads(self):
         reads = build_reads([0, 1, 2])
-        for expected, events in [("OFFSET_GAP", reads[::2]), ("OFFSET_REWIND", reads + reads[1:]), ("INCOMPLETE_READ", reads[:2]),
-                                 ("VANISHED_RECORD", build_reads([0, 7, 2])), ("CORRUPT_RECORD", [["read", 1, None, 0, 0], *reads[1:]])]:
+        for expected, events in [
+            ("OFFSET_GAP", reads[::2]),
+            ("OFFSET_REWIND", reads + reads[1:]),
+            ("INCOMPLETE_READ", reads[:2]),
+            ("VANISHED_RECORD", build_reads([0, 7, 2])),
+            ("CORRUPT_RECORD", [["read", 1, None, 0, 0], *reads[1:]]),
+        ]:
             with self.subTest(expected):
                 self.assertEqual(find_violations({**build_histories(), "tail": events}), {expected})
 
@@ -80,7 +96,10 @@ class HistoryCheckerTest(unittest.TestCase):
 
     def test_detects_acknowledgment_while_two_replicas_are_down(self):
         for node_ids, expected in [([1, 2], {"ACK_WITHOUT_TWO_REPLICAS"}), ([1, 4], set())]:
-            events = [{"event": "interval", "kind": "down", "node": node_id, "start_time": 9, "time": 12} for node_id in node_ids]
+            events = [
+                {"event": "interval", "kind": "down", "node": node_id, "start_time": 9, "time": 12}
+                for node_id in node_ids
+            ]
             self.assertEqual(find_violations(build_histories(), events), expected)
 
     def test_detects_epoch_bump(self):

@@ -146,7 +146,9 @@ final class HealthMonitor {
         double walFraction = services.walFiles().getLiveFraction();
         context.scheduler().setWritePressure(Math.max((pinnedFraction - 0.25) / 0.25, (walFraction - 0.5) / 0.3));
         // Uncommitted data does not count: it may be waiting for the very catch-up that this would slow.
-        if (degraded || walFraction >= 0.8 || getBacklogBytes() > config.memory().getPinnedLimitBytes() / 5 * 2) {
+        if (degraded
+                || walFraction >= 0.8
+                || getBacklogBytes() > config.memory().getPinnedLimitBytes() / 5 * 2) {
             context.budget().recordWriteBacklog();
         }
     }

@@ -1,7 +1,6 @@
 package io.runflat.storage.io;
 
 import io.runflat.common.EventLoop;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -19,8 +18,7 @@ public final class DelayProbe {
     private boolean timerScheduled;
 
     /** {@code walWaitNanos} maps the current time to the age of the oldest unsynced append. */
-    public DelayProbe(
-            BackgroundBudget budget, EventLoop loop, LongUnaryOperator walWaitNanos) {
+    public DelayProbe(BackgroundBudget budget, EventLoop loop, LongUnaryOperator walWaitNanos) {
         this.budget = budget;
         this.loop = loop;
         this.walWaitNanos = walWaitNanos;
@@ -44,8 +42,8 @@ public final class DelayProbe {
 
     private void recordSample(long deadlineNanos) {
         long nowNanos = loop.getClock().getMonotonicNanos();
-        boolean hasBackgroundWork = budget.recordSample(
-                loop, nowNanos - deadlineNanos, walWaitNanos.applyAsLong(nowNanos));
+        boolean hasBackgroundWork =
+                budget.recordSample(loop, nowNanos - deadlineNanos, walWaitNanos.applyAsLong(nowNanos));
         scheduleSample(hasBackgroundWork ? INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
     }
 }

@@ -60,8 +60,7 @@ public final class ShardLogStore implements LogStore {
         this.shard = new ShardResources(services, loop, memory);
         this.submitter = shard.submitter;
         this.flusher = new SegmentFlusher(shard, config);
-        this.delayProbe =
-                new DelayProbe(services.context().budget(), loop, submitter::getStallNanos);
+        this.delayProbe = new DelayProbe(services.context().budget(), loop, submitter::getStallNanos);
         this.coldCache = new ColdCache(
                 services,
                 loop,
