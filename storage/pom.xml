@@ -22,6 +22,10 @@
       <artifactId>agrona</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.runflat</groupId>
       <artifactId>runflat-testkit</artifactId>
       <scope>test</scope>

@@ -13,7 +13,6 @@ import io.runflat.common.RecordBatches;
  * @param maxTimestampMs an upper bound for the lost records
  * @param sequences the encoded producer sequences that the leader remembers of the lost batches
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record LostRange(OffsetRange range, long maxTimestampMs, byte[] sequences) {
     private static final int HEADER_SIZE = 3 * Long.BYTES + Integer.BYTES;
 

@@ -7,6 +7,7 @@ import io.runflat.common.file.FileSystem;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.StorageConfig;
+import io.runflat.storage.file.BlockCompressor;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class DataDirectories {
     private static void recoverDirectory(
             Supplier<DirectoryRecovery> attempts, EventLoop loop, CompletableFuture<DataDirectory> opened) {
         try {
+            BlockCompressor.loadLibrary();
             opened.complete(attempts.get().recoverDirectory());
         } catch (DiskFullException e) {
             LOGGER.warn(

@@ -1,0 +1,56 @@
+package io.runflat.storage.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+final class BlockCompressorTest {
+    private static final int BLOCK_BYTES = 128 * 1024;
+
+    private final ByteBuffer source = ByteBuffer.allocateDirect(BLOCK_BYTES);
+    private final ByteBuffer compressed = ByteBuffer.allocateDirect(BLOCK_BYTES);
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void restoresTextExactlyAndRejectsAWrongSizeOrContent() {
+        while (source.remaining() > 100) {
+            source.put(("{\"vehicle\":" + random.nextInt(1_000) + ",\"speed\":" + random.nextInt(130) + "}")
+                    .getBytes(StandardCharsets.UTF_8));
+        }
+        source.flip().position(7);
+        int length = BlockCompressor.compressBlock(source, compressed.position(3));
+        assertThat(length).isBetween(1, source.remaining() / 4);
+
+        ByteBuffer restored = ByteBuffer.allocateDirect(source.remaining() + 1);
+        assertThat(BlockCompressor.decompressBlock(compressed.limit(3 + length), restored))
+                .isFalse();
+        assertThat(BlockCompressor.decompressBlock(compressed, restored.position(1)))
+                .isTrue();
+        assertThat(restored).isEqualTo(source);
+        assertThat(BlockCompressor.decompressBlock(compressed.position(4), restored))
+                .isFalse();
+    }
+
+    @Test
+    void leavesTheTargetUntouchedForRandomData() {
+        while (source.hasRemaining()) {
+            source.putLong(random.nextLong());
+        }
+
+        assertThat(BlockCompressor.compressBlock(source.flip(), compressed)).isEqualTo(BlockCompressor.NOT_COMPRESSED);
+        assertThat(compressed).isEqualTo(ByteBuffer.allocate(BLOCK_BYTES));
+    }
+
+    @Test
+    void declinesASavingBelowAnEighth() {
+        while (source.hasRemaining()) {
+            source.put(random.nextInt(8) == 0 ? 0 : (byte) random.nextInt());
+        }
+
+        assertThat(BlockCompressor.compressBlock(source.flip(), compressed)).isEqualTo(BlockCompressor.NOT_COMPRESSED);
+        assertThat(compressed).isNotEqualTo(ByteBuffer.allocate(BLOCK_BYTES));
+    }
+}
