@@ -39,6 +39,9 @@ public final class PeerMonitor {
     /** A broker that resumes after a pause gets this long to renew its lease. */
     private static final long ISOLATION_DELAY_MS = 600;
 
+    /** The clients of a broker that is only paused for a moment keep their connections. */
+    private static final long SILENT_PEER_DELAY_MS = 1_500;
+
     private final int brokerId;
     private final EventLoop loop;
     private final Transport transport;
@@ -48,6 +51,7 @@ public final class PeerMonitor {
     private final Queue<PeerLink> probeOrder = new ArrayDeque<>();
     private final List<SchedulingMonitor> schedulingMonitors = new CopyOnWriteArrayList<>();
     private volatile Consumer<Boolean> isolationListener = _ -> {};
+    private volatile Runnable silentPeerListener = () -> {};
     private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
@@ -89,6 +93,11 @@ public final class PeerMonitor {
         isolationListener = listener;
     }
 
+    /** {@code listener} runs on the control loop when a peer stays fenced after it fell silent, as in a pause or a power loss. */
+    public void setSilentPeerListener(Runnable listener) {
+        silentPeerListener = listener;
+    }
+
     public HealthReport createReport() {
         return new HealthReport(
                 schedulingMonitors.stream().map(SchedulingMonitor::getDelay).reduce(Delay.NONE, Delay::computeMaximum),
@@ -126,6 +135,10 @@ public final class PeerMonitor {
                 links.remove(entry.getKey());
                 probeOrder.remove(entry.getValue());
                 entry.getValue().close();
+                // A process that ends is fenced sooner, and its clients notice by themselves.
+                if (entry.getValue().isUnreachable()) {
+                    loop.scheduleMs(SILENT_PEER_DELAY_MS, () -> reportIfFenced(entry.getKey()));
+                }
             }
         }
         for (int peerId : peers.brokerIds()) {
@@ -145,6 +158,13 @@ public final class PeerMonitor {
         schedulingMonitors.forEach(SchedulingMonitor::close);
         peers = Peers.NONE;
         updateLinks();
+    }
+
+    private void reportIfFenced(int peerId) {
+        BrokerInfo peer = publisher.getAppliedImage().brokers().get(peerId);
+        if (peer != null && peer.fenced()) {
+            silentPeerListener.run();
+        }
     }
 
     private @Nullable BrokerInfo findProbedPeer(ClusterImage image, int peerId) {

@@ -38,7 +38,10 @@ final class JoinProcessor {
             callback.accept(JoinResult.createFailure(GroupError.GROUP_MAX_SIZE_REACHED, ""));
         } else if (!isCompatible(request)) {
             callback.accept(JoinResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL, memberId));
+        } else if (known == null && deferJoin(request)) {
+            callback.accept(JoinResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS, memberId));
         } else if (memberId.isEmpty() && instanceId != null) {
+            rebalancer.getPendingIds().removeId(getPendingId(instanceId));
             joinStaticMember(request, instanceId, known, callback);
         } else if (memberId.isEmpty()) {
             joinWithoutId(request, callback);
@@ -50,6 +53,24 @@ final class JoinProcessor {
             callback.accept(JoinResult.createFailure(members.getIdentityError(identity), memberId));
         }
         rebalancer.advanceState();
+    }
+
+    /**
+     * Lets a new member wait out the initial delay without a request in flight. If the coordinator fell silent during a held
+     * join, the client would wait for its whole rebalance timeout, which is 5 minutes by default.
+     */
+    private boolean deferJoin(JoinRequest request) {
+        String memberId = request.member().memberId();
+        String instanceId = request.member().instanceId();
+        boolean isNewMember = instanceId == null ? rebalancer.getPendingIds().containsId(memberId) : memberId.isEmpty();
+        return request.retriesPromptly()
+                && isNewMember
+                && rebalancer.deferJoin(instanceId == null ? memberId : getPendingId(instanceId), request.profile());
+    }
+
+    /** Has a bounded length. A collision only ends the join phase early, which costs one more rebalance. */
+    private static String getPendingId(String instanceId) {
+        return "instance-" + instanceId.hashCode();
     }
 
     /** During a rebalance only the members that have joined count, so that a group can shrink to a lowered limit. */

@@ -1,5 +1,7 @@
 package io.runflat.groups.membership;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.groups.log.HeapEstimates;
@@ -13,6 +15,7 @@ final class PendingMemberIds {
     private static final int MAX_COUNT = 10_000;
 
     private final SequencedMap<String, ScheduledTask> expirations = new LinkedHashMap<>();
+    private final Set<String> deferredIds = new HashSet<>();
     private final EventLoop loop;
     private final Runnable onExpired;
     private final GroupMemory.Reservation memory;
@@ -32,15 +35,34 @@ final class PendingMemberIds {
             removeId(expirations.firstEntry().getKey());
         }
         expirations.put(memberId, loop.scheduleMs(timeoutMs, () -> {
-            expirations.remove(memberId);
-            updateMemory();
+            removeId(memberId);
             onExpired.run();
         }));
         updateMemory();
     }
 
+    boolean containsId(String memberId) {
+        return expirations.containsKey(memberId);
+    }
+
+    /** Records that the client with {@code id} was told to repeat its join. Returns false if it was told before. */
+    boolean deferId(String id, int timeoutMs) {
+        removeExpiration(id);
+        addId(id, timeoutMs);
+        return deferredIds.add(id);
+    }
+
+    boolean hasDeferredIds() {
+        return !deferredIds.isEmpty();
+    }
+
     /** Returns whether {@code memberId} was pending. */
     boolean removeId(String memberId) {
+        deferredIds.remove(memberId);
+        return removeExpiration(memberId);
+    }
+
+    private boolean removeExpiration(String memberId) {
         ScheduledTask expiration = expirations.remove(memberId);
         if (expiration != null) {
             expiration.cancel();
@@ -52,6 +74,7 @@ final class PendingMemberIds {
     void removeAll() {
         expirations.values().forEach(ScheduledTask::cancel);
         expirations.clear();
+        deferredIds.clear();
         updateMemory();
     }
 

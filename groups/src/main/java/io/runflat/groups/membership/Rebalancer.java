@@ -34,6 +34,9 @@ final class Rebalancer {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
     private static final long WRITE_RETRY_DELAY_MS = 1_000;
 
+    /** Covers the retry backoff of the clients whose joins were deferred. */
+    private static final long DEFERRED_JOIN_TIMEOUT_MS = 1_000;
+
     private final String groupId;
     private final GroupContext context;
     private final Runnable onUnused;
@@ -139,6 +142,21 @@ final class Rebalancer {
 
     /** Starts the join phase unless it is in progress. */
     void prepareRebalance(String reason) {
+        prepareRebalance(reason, members.getMaxRebalanceTimeoutMs());
+    }
+
+    /** Returns false unless the initial delay is running or starts now. The join then counts for that delay. */
+    boolean deferJoin(String pendingId, MemberProfile profile) {
+        if (context.config().initialRebalanceDelayMs() == 0 || (state != GroupState.EMPTY && !inInitialDelay)) {
+            return false;
+        }
+        CodeProbes.recordHit("groups.join_deferred");
+        joinedDuringDelay |= pendingIds.deferId(pendingId, profile.sessionTimeoutMs());
+        prepareRebalance("a member is about to join", profile.rebalanceTimeoutMs());
+        return true;
+    }
+
+    private void prepareRebalance(String reason, int rebalanceTimeoutMs) {
         if (state == GroupState.PREPARING_REBALANCE) {
             return;
         }
@@ -147,9 +165,9 @@ final class Rebalancer {
         inInitialDelay = state == GroupState.EMPTY;
         state = GroupState.PREPARING_REBALANCE;
         if (inInitialDelay) {
-            scheduleInitialDelay(members.getMaxRebalanceTimeoutMs());
+            scheduleInitialDelay(rebalanceTimeoutMs);
         } else {
-            phaseTimeout.scheduleTask(members.getMaxRebalanceTimeoutMs(), this::completeJoinPhase);
+            phaseTimeout.scheduleTask(rebalanceTimeoutMs, this::completeJoinPhase);
         }
     }
 
@@ -271,6 +289,20 @@ final class Rebalancer {
         phaseTimeout.scheduleTask(delayMs, () -> {
             if (joinedDuringDelay && remainingMs > delayMs) {
                 scheduleInitialDelay(remainingMs - delayMs);
+            } else if (pendingIds.hasDeferredIds()) {
+                inInitialDelay = false;
+                awaitDeferredJoins();
+            } else {
+                completeJoinPhase();
+            }
+        });
+    }
+
+    /** Without a member the phase stays open, or a client that polls rarely would start another delay each time. */
+    private void awaitDeferredJoins() {
+        phaseTimeout.scheduleTask(DEFERRED_JOIN_TIMEOUT_MS, () -> {
+            if (members.isEmpty() && pendingIds.hasDeferredIds()) {
+                awaitDeferredJoins();
             } else {
                 completeJoinPhase();
             }

@@ -1,5 +1,6 @@
 package io.runflat.kafka.api;
 
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.common.EventLoop;
 import java.net.SocketAddress;
 import java.util.function.Supplier;
@@ -17,6 +18,10 @@ public interface RequestContext {
 
     /** Empty if the client sent none. */
     String getClientId();
+
+    default ClientSoftware getClientSoftware() {
+        return ClientSoftware.OTHER;
+    }
 
     /** Selects the entry of {@code BrokerInfo.listeners} that this client can reach. */
     String getListenerName();

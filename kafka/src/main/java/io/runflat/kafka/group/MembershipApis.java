@@ -2,6 +2,7 @@ package io.runflat.kafka.group;
 
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupProtocol;
@@ -96,6 +97,8 @@ final class MembershipApis implements ApiFamily {
                 request.protocolType(),
                 profile,
                 version >= FIRST_JOIN_VERSION_WITH_REQUIRED_ID,
+                // librdkafka would repeat the join only after a second.
+                context.getClientSoftware() == ClientSoftware.JAVA,
                 version >= FIRST_JOIN_VERSION_WITH_SKIP_ASSIGNMENT);
         coordinators.joinGroup(
                 join,

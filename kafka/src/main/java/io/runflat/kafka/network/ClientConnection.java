@@ -62,6 +62,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean memoryRetryScheduled;
     private boolean unmuteScheduled;
     private boolean turnScheduled;
+    private final MetadataPrompt metadataPrompt;
     private boolean draining;
     private boolean closed;
 
@@ -75,6 +76,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             RequestMetrics metrics,
             ConnectionPacer pacer) {
         this.pacer = pacer;
+        this.metadataPrompt = new MetadataPrompt(this, shard.getLoop());
         this.metrics = metrics;
         this.channel = channel;
         this.listenerName = listenerName;
@@ -220,6 +222,16 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Whether the peer has closed the connection and its remaining requests are being dispatched. */
+    /** See {@link MetadataPrompt}. Thread-safe. */
+    public void promptMetadataRefresh(int randomValue) {
+        shard.getLoop().execute(() -> metadataPrompt.schedulePrompt(randomValue));
+    }
+
+    /** Thread-safe. */
+    public void recordProduceWithoutAcks() {
+        metadataPrompt.recordProduceWithoutAcks();
+    }
+
     boolean isDraining() {
         return draining;
     }
@@ -257,6 +269,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             }
             requestCount++;
             byteCount += frame.readableBytes();
+            if (!session.expectsRawToken()) {
+ metadataPrompt.recordRequest(RequestDecoder.getApiKey(frame));
+}
             dispatcher.addFrame(frame);
         }
         if (draining && dispatcher.isIdle()) {
@@ -290,7 +305,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean canDispatch() {
-        if (!started) {
+        if (!started || metadataPrompt.isClosing()) {
             return false;
         }
         if (!session.isAuthenticated() || session.hasExchange()) {

@@ -2,6 +2,7 @@ package io.runflat.kafka.network;
 
 import static io.runflat.common.Checks.checkState;
 
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
@@ -325,6 +326,11 @@ public final class InFlightRequest implements RequestContext {
     /** Completes a Produce request with {@code acks=0}. */
     public void omitResponse() {
         completeRequest(new Outcome(List.of(), 0, null));
+    }
+
+    @Override
+    public ClientSoftware getClientSoftware() {
+        return ClientSoftware.getSoftware(connection.getChannel());
     }
 
     @Override

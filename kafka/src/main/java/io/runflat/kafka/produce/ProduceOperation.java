@@ -51,6 +51,9 @@ final class ProduceOperation {
         this.request = request;
         this.shards = shards;
         this.acks = data.acks();
+        if (acks == 0) {
+            request.getConnection().recordProduceWithoutAcks();
+        }
         // With acks=0 no client retries.
         this.reversesRetries = acks != 0
                 && ClientSoftware.reversesRetries(request.getConnection().getChannel());

@@ -2,26 +2,41 @@ package io.runflat.kafka.protocol;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
-import java.util.Set;
+import java.util.Objects;
 
-/** Classifies a connection by the software name in its ApiVersions request. */
-public final class ClientSoftware {
-    /** These put each refused batch, unchanged, at the front of their queue. */
-    private static final Set<String> REVERSING_NAMES = Set.of("apache-kafka-java", "kafka-python");
+/** The client library of a connection, by the software name in its ApiVersions request. */
+public enum ClientSoftware {
+    JAVA,
+    KAFKA_PYTHON,
+    /** Including Confluent's bindings, which send their own names. */
+    LIBRDKAFKA,
+    OTHER;
 
-    private static final AttributeKey<Boolean> REVERSES_RETRIES =
-            AttributeKey.valueOf(ClientSoftware.class, "reversesRetries");
-
-    private ClientSoftware() {}
+    private static final AttributeKey<ClientSoftware> KEY = AttributeKey.valueOf(ClientSoftware.class, "software");
 
     public static void recordName(Channel channel, String softwareName) {
-        if (REVERSING_NAMES.contains(softwareName)) {
-            channel.attr(REVERSES_RETRIES).set(true);
-        }
+        channel.attr(KEY).set(classifyName(softwareName));
     }
 
-    /** See {@link io.runflat.replication.AppendOrigin#reversesRetries}. */
+    /** Thread-safe. */
+    public static ClientSoftware getSoftware(Channel channel) {
+        return Objects.requireNonNullElse(channel.attr(KEY).get(), OTHER);
+    }
+
+    /**
+     * These put each refused batch, unchanged, at the front of their queue. See {@link
+     * io.runflat.replication.AppendOrigin#reversesRetries}.
+     */
     public static boolean reversesRetries(Channel channel) {
-        return channel.hasAttr(REVERSES_RETRIES);
+        ClientSoftware software = getSoftware(channel);
+        return software == JAVA || software == KAFKA_PYTHON;
+    }
+
+    private static ClientSoftware classifyName(String softwareName) {
+        return switch (softwareName) {
+            case "apache-kafka-java" -> JAVA;
+            case "kafka-python" -> KAFKA_PYTHON;
+            default -> softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka") ? LIBRDKAFKA : OTHER;
+        };
     }
 }
