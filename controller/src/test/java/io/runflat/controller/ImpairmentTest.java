@@ -48,8 +48,7 @@ class ImpairmentTest {
             pauseBroker(1, pauseMs);
             cluster.scheduler.runForMs(periodMs - pauseMs);
         }
-        assertThat(getImpairments()).containsOnlyKeys(1);
-        assertThat(getImpairments().get(1)).isIn(SLOW_PROCESS, SLOW_NETWORK);
+        assertThat(getImpairments()).isEqualTo(Map.of(1, SLOW_PROCESS));
     }
 
     @ParameterizedTest

@@ -84,7 +84,13 @@ final class TestMember {
         MemberProfile profile =
                 new MemberProfile(clientId, "/10.0.0.1", sessionTimeoutMs, rebalanceTimeoutMs, protocols);
         JoinRequest request = new JoinRequest(
-                GROUP_ID, getIdentity(), protocolType, profile, memberIdRequired, retriesPromptly, skipAssignmentSupported);
+                GROUP_ID,
+                getIdentity(),
+                protocolType,
+                profile,
+                memberIdRequired,
+                retriesPromptly,
+                skipAssignmentSupported);
         return startCall(callback -> cluster.getLeader().joinGroup(request, result -> {
             memberId = result.memberId();
             generation = result.generation();

@@ -42,6 +42,7 @@ import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.tls.TlsContext;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -153,6 +154,17 @@ public final class KafkaServer implements AutoCloseable {
 
     public ClientMemory getMemory() {
         return limits.memory();
+    }
+
+    /** Makes the clients that may be waiting for a silent broker refresh their metadata within seconds. */
+    public void promptMetadataRefresh() {
+        for (Channel channel : channels) {
+            ClientConnection connection = channel.pipeline().get(ClientConnection.class);
+            if (connection != null) {
+                connection.promptMetadataRefresh(
+                        new SplittableRandom(channel.id().hashCode()).nextInt());
+            }
+        }
     }
 
     /** Closes all current and future connections, without waiting. */

@@ -86,11 +86,11 @@ final class ClusterHealth {
         }
         boolean isOverloaded = report.loopUsagePercent()
                 >= Math.clamp(usualPercent * 3L / 2, BUSY_LOOP_PERCENT, SATURATED_LOOP_PERCENT);
-        return isOverloaded ? null : findNetworkOutlier(brokerId);
+        return isOverloaded ? null : findLinkOutlier(brokerId, report.schedulingDelay());
     }
 
     /** One slow link does not show which end is at fault. */
-    private @Nullable Outlier findNetworkOutlier(int brokerId) {
+    private @Nullable Outlier findLinkOutlier(int brokerId, Delay schedulingDelay) {
         Collection<Delay> ownDelays =
                 linkDelaysByBroker.getOrDefault(brokerId, Map.of()).values();
         if (ownDelays.size() < 2 || ownDelays.size() == linkDelays.size()) {
@@ -104,15 +104,18 @@ final class ClusterHealth {
                         .map(Map.Entry::getValue)
                         .toList());
         Delay delay = computeMedian(ownDelays);
-        return isOutlier(brokerId, delay, usualDelay)
-                ? createOutlier(brokerId, Impairment.SLOW_NETWORK, delay, usualDelay)
-                : null;
+        if (!isOutlier(brokerId, delay, usualDelay)) {
+            return null;
+        }
+        // The peers can report pauses first, because a paused broker completes its buckets more slowly.
+        boolean isPaused = 2L * schedulingDelay.recentPeakMs() >= Math.max(delay.sustainedMs(), delay.recurringMs());
+        return createOutlier(brokerId, isPaused ? Impairment.SLOW_PROCESS : Impairment.SLOW_NETWORK, delay, usualDelay);
     }
 
     private boolean isOutlier(int brokerId, Delay delay, Delay usual) {
         long minDelayMs = getMinDelayMs.applyAsInt(brokerId);
-        boolean isSustained =
-                delay.sustainedMs() >= Math.max(usual.sustainedMs() + minDelayMs, 2L * usual.sustainedMs());
+        long marginMs = Math.max(minDelayMs, Math.max(usual.sustainedMs(), usual.recurringMs() / 2));
+        boolean isSustained = delay.sustainedMs() >= usual.sustainedMs() + marginMs;
         // A cause that all links share, such as packet loss, can recur on some of them first.
         boolean isRecurring =
                 delay.recurringMs() >= Math.max(usual.recurringMs() + 2 * minDelayMs, 3L * usual.recurringMs())

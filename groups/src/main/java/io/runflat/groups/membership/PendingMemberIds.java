@@ -1,13 +1,13 @@
 package io.runflat.groups.membership;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.groups.log.HeapEstimates;
 import io.runflat.groups.model.GroupMemory;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /** Member IDs that were issued to clients which have not yet joined with them. */
 final class PendingMemberIds {

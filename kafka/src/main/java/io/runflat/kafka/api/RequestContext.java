@@ -1,7 +1,7 @@
 package io.runflat.kafka.api;
 
-import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.common.EventLoop;
+import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.SocketAddress;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;

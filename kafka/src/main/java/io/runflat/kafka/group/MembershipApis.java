@@ -2,7 +2,6 @@ package io.runflat.kafka.group;
 
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
-import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupProtocol;
@@ -17,6 +16,7 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.metadata.security.AclOperation;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;

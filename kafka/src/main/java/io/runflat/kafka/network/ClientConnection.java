@@ -270,8 +270,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             requestCount++;
             byteCount += frame.readableBytes();
             if (!session.expectsRawToken()) {
- metadataPrompt.recordRequest(RequestDecoder.getApiKey(frame));
-}
+                metadataPrompt.recordRequest(RequestDecoder.getApiKey(frame));
+            }
             dispatcher.addFrame(frame);
         }
         if (draining && dispatcher.isIdle()) {

@@ -2,13 +2,13 @@ package io.runflat.kafka.network;
 
 import static io.runflat.common.Checks.checkState;
 
-import io.runflat.kafka.protocol.ClientSoftware;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.network.ResponseEncoder.MeasuredBody;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.metadata.security.QuotaKey;
 import java.net.SocketAddress;
 import java.util.List;

@@ -36,7 +36,8 @@ public enum ClientSoftware {
         return switch (softwareName) {
             case "apache-kafka-java" -> JAVA;
             case "kafka-python" -> KAFKA_PYTHON;
-            default -> softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka") ? LIBRDKAFKA : OTHER;
+            default ->
+                softwareName.contains("rdkafka") || softwareName.startsWith("confluent-kafka") ? LIBRDKAFKA : OTHER;
         };
     }
 }

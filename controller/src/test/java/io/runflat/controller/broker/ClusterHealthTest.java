@@ -1,0 +1,60 @@
+package io.runflat.controller.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.controller.protocol.HealthReport;
+import io.runflat.controller.protocol.HealthReport.Delay;
+import io.runflat.metadata.BrokerOverrides;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What distinguishes a slow broker from load, which a simulated process does not have. */
+class ClusterHealthTest {
+    private static final Delay FAST = new Delay(1, 3, 3);
+    private static final Delay SLOW = new Delay(60, 70, 70);
+
+    @ParameterizedTest
+    @CsvSource({"30, 30, true", "55, 50, true", "70, 30, false", "90, 70, false", "20, 90, false"})
+    void slowLinksCountUnlessLoadExplainsThem(int usagePercent, int otherUsagePercent, boolean isOutlier) {
+        ClusterHealth health = createHealth(
+                FAST, FAST, SLOW, usagePercent, otherUsagePercent, BrokerOverrides.DEFAULT_SLOW_BROKER_MIN_DELAY_MS);
+        assertThat(health.findOutlier(1) != null).isEqualTo(isOutlier);
+        assertThat(health.findOutlier(2)).isNull();
+    }
+
+    @Test
+    void starvedMachinesHaveNoOutlier() {
+        assertThat(createHealth(new Delay(52, 311, 311), new Delay(24, 267, 267), FAST, 10, 10, 20)
+                        .findOutlier(1))
+                .isNull();
+    }
+
+    @Test
+    void higherMinimumDelayAllowsADistantBroker() {
+        assertThat(createHealth(FAST, FAST, SLOW, 10, 10, 100).findOutlier(1)).isNull();
+    }
+
+    /** {@code linkDelay} applies to both links of broker 1. */
+    private static ClusterHealth createHealth(
+            Delay schedulingDelay,
+            Delay otherSchedulingDelay,
+            Delay linkDelay,
+            int usagePercent,
+            int otherUsagePercent,
+            int minDelayMs) {
+        var slowPeers = List.of(new HealthReport.Peer(2, linkDelay, false), new HealthReport.Peer(3, linkDelay, false));
+        Map<Integer, HealthReport> reports = Map.of(
+                1, new HealthReport(schedulingDelay, usagePercent, slowPeers),
+                2,
+                        new HealthReport(
+                                otherSchedulingDelay,
+                                otherUsagePercent,
+                                List.of(new HealthReport.Peer(3, FAST, false))),
+                3, new HealthReport(otherSchedulingDelay, otherUsagePercent, List.of()));
+        return new ClusterHealth(new TreeMap<>(reports), _ -> minDelayMs);
+    }
+}
