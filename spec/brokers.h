@@ -315,8 +315,8 @@ end:
     }
 #endif
 #if MAX_SUBSTITUTES > 0
-    :: propose_release(2)
-    :: propose_release(3)
+    :: propose_release(BROKER_COUNT - 2)
+    :: propose_release(BROKER_COUNT - 1)
 #endif
 
 #ifdef FORCED_ELECTIONS

@@ -187,8 +187,8 @@ inline reassign(new_targets) {
     }
 }
 
-/* Brokers 2 and 3 substitute for each other. An election makes any broker the leader, so this pair is general enough. */
-#define SLOT_PAIR (BIT(2) | BIT(3))
+/* The last two brokers substitute for each other. An election makes any broker the leader, so this pair is general enough. */
+#define SLOT_PAIR (BIT(BROKER_COUNT - 2) | BIT(BROKER_COUNT - 1))
 inline assign_substitute() {
     d_step {
         substitute_count < MAX_SUBSTITUTES && SIZE(metadata.replicas & SLOT_PAIR) == 1 ->

@@ -28,7 +28,7 @@
 #define MAX_K_CHANGES 0
 #endif
 #ifndef MAX_SUBSTITUTES
-#define MAX_SUBSTITUTES 0 /* Assignments. They need TAIL_JOIN and four brokers. */
+#define MAX_SUBSTITUTES 0 /* Assignments. One broker must be outside INITIAL_REPLICAS. */
 #endif
 
 #include "logs.h"

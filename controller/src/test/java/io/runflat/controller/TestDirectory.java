@@ -41,6 +41,11 @@ final class TestDirectory implements DataDirectory {
     }
 
     @Override
+    public boolean hasSpareSpace() {
+        return true;
+    }
+
+    @Override
     public BackgroundLimit getBackgroundLimit() {
         throw new UnsupportedOperationException();
     }

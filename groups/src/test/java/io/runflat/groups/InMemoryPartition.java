@@ -144,6 +144,11 @@ public abstract class InMemoryPartition implements Partition {
     }
 
     @Override
+    public long countMissingOffsets() {
+        return 0;
+    }
+
+    @Override
     public long getSizeBytes() {
         return batches.stream().mapToLong(ByteBuf::readableBytes).sum();
     }

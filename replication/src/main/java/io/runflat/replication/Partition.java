@@ -65,6 +65,9 @@ public interface Partition {
 
     long getSizeBytes();
 
+    /** Returns how many committed offsets this replica is known to lack, after its log end or in absent ranges. */
+    long countMissingOffsets();
+
     EpochHistory getEpochHistory();
 
     /**
@@ -77,7 +80,7 @@ public interface Partition {
     /**
      * Reads committed batches, in either role, from the one that contains {@code offset}, which is at least the log
      * start offset. At or above the high watermark it reads nothing. After {@link ReadStatus#PENDING}, the listeners
-     * run when a retry is useful.
+     * run when a retry is useful. An absent offset is fetched from a peer, and is pending until then.
      */
     ReadStatus read(long offset, int maxBytes, boolean allowOversizedBatch, BatchSink sink);
 

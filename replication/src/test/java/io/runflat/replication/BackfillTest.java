@@ -119,7 +119,7 @@ class BackfillTest {
 
     @Test
     void exchangesOnlyTheFieldsOfProtocolVersion1WithAnOldPeer() {
-        RepairRequest request = new RepairRequest(TestCluster.PARTITION_ID, 5, 9, 8);
+        RepairRequest request = new RepairRequest(TestCluster.PARTITION_ID, 5, 9, 8, RepairRequest.Purpose.BACKGROUND);
         ByteBuf message = Unpooled.buffer();
         request.writeTo(message, 1);
         assertThat(message)

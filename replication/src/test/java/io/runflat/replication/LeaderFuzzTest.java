@@ -27,7 +27,7 @@ class LeaderFuzzTest extends FuzzTest {
     @Override
     protected List<byte[]> createSeeds() {
         ByteBuf repair = Unpooled.buffer();
-        new RepairRequest(TestCluster.PARTITION_ID, 1, 9, 2).writeTo(repair, 2);
+        new RepairRequest(TestCluster.PARTITION_ID, 1, 9, 2, RepairRequest.Purpose.BACKGROUND).writeTo(repair, 2);
         Stream<byte[]> sessions = Stream.of(LogPosition.EMPTY, new LogPosition(0, 2), new LogPosition(0, 9))
                 .flatMap(end -> Stream.of(createSession(0, end), createSession(1, end)));
         return Stream.concat(

@@ -89,7 +89,8 @@ class RepairTest {
         cluster.scheduler.runForMs(20_000);
         long offset = findCorruptRange(first).startOffset();
         assertThat(readOffset(first, offset)).isEqualTo(ReadStatus.FAILED);
-        assertThat(second.getLog().getEndOffset()).isEqualTo(offset);
+        assertThat(second.getLog().getRanges().getContiguousDurableOffset()).isEqualTo(offset);
+        assertThat(second.getPartition().findLostRange(0)).isNull();
 
         third.start();
         cluster.publishImage();

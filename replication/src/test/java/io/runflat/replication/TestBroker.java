@@ -42,6 +42,9 @@ final class TestBroker {
     DataDirectory directory;
     long epoch;
     boolean fenced;
+    /** Applies from the next start. */
+    long maxCatchUpBytes = ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES;
+
     boolean clientsReverseRetries;
     DirectoryHealth reportedHealth = DirectoryHealth.HEALTHY;
 
@@ -107,6 +110,7 @@ final class TestBroker {
                 List.of(shardLoop),
                 List.of(directory),
                 false,
+                maxCatchUpBytes,
                 network.createTransport(process, endpoint),
                 controller);
     }

@@ -14,6 +14,7 @@ import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.TestBroker.AppendResult;
@@ -42,6 +43,8 @@ final class TestCluster implements ControllerChannel {
     List<Integer> replicas = List.of(1, 2, 3);
     List<Integer> targetReplicas = List.of();
     List<Integer> isr = List.of(1, 2, 3);
+    List<Substitute> substitutes = List.of();
+    List<Integer> incompleteReplicas = List.of();
     /** Further partitions have the same state as the first. */
     int partitionCount = 1;
 
@@ -156,7 +159,9 @@ final class TestCluster implements ControllerChannel {
                 handoverTarget,
                 leader == PartitionInfo.NO_BROKER,
                 forcedElectionEpoch,
-                List.of());
+                List.of(),
+                substitutes,
+                incompleteReplicas);
         TopicInfo topic = new TopicInfo(topicId, "events", topicConfig, Collections.nCopies(partitionCount, partition));
         return new ClusterImage(
                 1,

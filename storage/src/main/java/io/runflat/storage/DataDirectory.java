@@ -40,6 +40,9 @@ public interface DataDirectory {
     /** The memory that cannot be evicted, which {@link StorageConfig.Memory#getPinnedLimitBytes} limits. */
     long getPinnedBytes();
 
+    /** Returns whether the last check found another reserve of free space beyond the one below which it is full. */
+    boolean hasSpareSpace();
+
     BackgroundLimit getBackgroundLimit();
 
     /** The partitions whose logs have known {@link LogDamage damage}. */

@@ -11,6 +11,7 @@ import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
+import io.runflat.replication.status.BrokerStatus;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +37,8 @@ record ClusterReport(
         List<Summary> underReplicatedPartitions,
         List<Summary> damagedPartitions,
         List<Summary> reassigningPartitions,
-        List<Summary> substitutedPartitions) {
+        List<Summary> substitutedPartitions,
+        List<BackfillReport> backfills) {
 
     enum Health {
         HEALTHY,
@@ -46,7 +48,14 @@ record ClusterReport(
         UNAVAILABLE
     }
 
-    record Directory(String id, DirectoryHealth health) {}
+    /** {@code path} is null if the broker did not answer. */
+    record Directory(String id, @Nullable String path, DirectoryHealth health) {
+        @Override
+        public String toString() {
+            String state = health.name().toLowerCase(Locale.ROOT);
+            return health == DirectoryHealth.HEALTHY || path == null ? state : state + "(" + path + ")";
+        }
+    }
 
     /** {@code state} is serving, stopping or fenced. A fenced broker's directories are as it last reported them. */
     record Broker(
@@ -72,10 +81,11 @@ record ClusterReport(
         }
     }
 
-    static ClusterReport createReport(String clusterId, ClusterImage image, List<Controller> controllers) {
+    static ClusterReport createReport(
+            String clusterId, ClusterImage image, List<Controller> controllers, Map<Integer, BrokerStatus> statuses) {
         List<NamedPartition> partitions = NamedPartition.listPartitions(image);
         List<Broker> brokers = image.brokers().values().stream()
-                .map(broker -> describeBroker(image, broker, partitions))
+                .map(broker -> describeBroker(image, broker, statuses.get(broker.id()), partitions))
                 .toList();
         List<Summary> offline = selectPartitions(image, partitions, NamedPartition::isOffline);
         List<Summary> belowMinIsr = selectPartitions(
@@ -109,7 +119,8 @@ record ClusterReport(
                 underReplicated,
                 damaged,
                 selectPartitions(image, partitions, NamedPartition::isReassigning),
-                selectPartitions(image, partitions, NamedPartition::hasSubstitutes));
+                selectPartitions(image, partitions, NamedPartition::hasSubstitutes),
+                BackfillReport.createReports(image, statuses));
     }
 
     String describeHealth() {
@@ -182,6 +193,7 @@ record ClusterReport(
         printPartitions(output, "Damaged", damagedPartitions);
         printPartitions(output, "Reassigning", reassigningPartitions);
         printPartitions(output, "With substitutes", substitutedPartitions);
+        BackfillReport.printReports(output, backfills);
     }
 
     private static List<?> createRow(Broker broker) {
@@ -195,9 +207,7 @@ record ClusterReport(
                 broker.replicaCount(),
                 broker.substituteCount(),
                 broker.leaderCount(),
-                broker.directories().stream()
-                        .map(directory -> directory.health().name().toLowerCase(Locale.ROOT))
-                        .collect(Collectors.joining(",")),
+                broker.directories().stream().map(Directory::toString).collect(Collectors.joining(",")),
                 broker.settings().isEmpty() ? "-" : broker.settings());
     }
 
@@ -216,7 +226,8 @@ record ClusterReport(
                 .toList();
     }
 
-    private static Broker describeBroker(ClusterImage image, BrokerInfo broker, List<NamedPartition> partitions) {
+    private static Broker describeBroker(
+            ClusterImage image, BrokerInfo broker, @Nullable BrokerStatus status, List<NamedPartition> partitions) {
         String unfencedState = broker.shuttingDown() ? "stopping" : "serving";
         return new Broker(
                 broker.id(),
@@ -236,7 +247,10 @@ record ClusterReport(
                         .filter(partition -> partition.info().leader() == broker.id())
                         .count(),
                 broker.directories().stream()
-                        .map(directory -> new Directory(directory.id().toString(), directory.health()))
+                        .map(directory -> new Directory(
+                                directory.id().toString(),
+                                status == null ? null : status.findPath(directory.id()),
+                                directory.health()))
                         .toList(),
                 image.overrides().getValues(broker.id()));
     }

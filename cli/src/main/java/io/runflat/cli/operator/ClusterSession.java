@@ -16,6 +16,8 @@ import io.runflat.local.Waits;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.status.BrokerStatus;
+import io.runflat.transport.Transport;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
 import io.runflat.transport.tls.InternalSecurity;
@@ -49,13 +51,15 @@ final class ClusterSession implements AutoCloseable {
     private final SortedMap<Integer, Endpoint> voters;
     private final Duration timeout;
     private final NettyEventLoop loop = NettyEventLoop.start("command");
+    private final Transport transport;
     private final ClusterObserver observer;
 
     ClusterSession(String clusterId, SortedMap<Integer, Endpoint> voters, InternalSecurity security, Duration timeout) {
         this.clusterId = clusterId;
         this.voters = voters;
         this.timeout = timeout;
-        observer = new ClusterObserver(voters, loop, new NettyTransport(clusterId, ByteBufAllocator.DEFAULT, security));
+        transport = new NettyTransport(clusterId, ByteBufAllocator.DEFAULT, security);
+        observer = new ClusterObserver(voters, loop, transport);
         observer.getClient().start();
     }
 
@@ -109,6 +113,11 @@ final class ClusterSession implements AutoCloseable {
                 STANDBY_TIMEOUT,
                 () -> describeControllers(voters, version).stream().allMatch(Controller::isHealthy));
         return describeControllers(new TreeMap<>(state.quorum().voters()), version);
+    }
+
+    /** The result lacks the brokers that cannot be reached. */
+    Map<Integer, BrokerStatus> readBrokerStatuses(ClusterImage image) {
+        return BrokerStatusQuery.queryBrokers(image.brokers().values(), loop, transport);
     }
 
     /** Deletes the setting if {@code value} is null. */

@@ -72,7 +72,10 @@ final class StatusCommand extends OperatorCommand {
                     () -> {
                         ClusterSession.ClusterState state = session.readState();
                         return ClusterReport.createReport(
-                                session.getClusterId(), state.image(), session.readControllers(state));
+                                session.getClusterId(),
+                                state.image(),
+                                session.readControllers(state),
+                                session.readBrokerStatuses(state.image()));
                     },
                     report -> report.health() == ClusterReport.Health.HEALTHY,
                     ClusterReport::describeHealth,

@@ -7,6 +7,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
+import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
@@ -92,12 +93,14 @@ public final class LogDirsApi implements ApiFamily {
             TopicInfo topic = shard.getImage().topics().get(log.getPartitionId().topicId());
             int index = log.getPartitionId().index();
             if (topic != null && filter.test(new TopicPartition(topic.name(), index))) {
+                Partition replica = shard.findPartition(log.getPartitionId());
                 report.topics()
                         .computeIfAbsent(topic.name(), name -> new DescribeLogDirsTopic().setName(name))
                         .partitions()
                         .add(new DescribeLogDirsPartition()
                                 .setPartitionIndex(index)
-                                .setPartitionSize(log.getSizeBytes()));
+                                .setPartitionSize(log.getSizeBytes())
+                                .setOffsetLag(replica == null ? 0 : replica.countMissingOffsets()));
             }
         }
     }

@@ -1,16 +1,11 @@
 package io.runflat.replication.follower;
 
-import static io.runflat.common.Checks.checkFormat;
-
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.metadata.BrokerSetting;
-import io.runflat.metadata.TopicInfo;
-import io.runflat.metadata.TopicSetting;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -35,6 +30,7 @@ public final class Follower {
     private final ShardContext shard;
     private final PartitionLog log;
     private final LeaderSessions sessions;
+    private final Runnable onAbsentRange;
     private final IntakePolicy intake;
     private final int leaderEpoch;
     private final Ticker.Task subscribeTask;
@@ -44,7 +40,8 @@ public final class Follower {
     private long electionDeadlineMs;
     private boolean stopped;
 
-    public Follower(ReplicaState replica, LeaderSessions sessions) {
+    public Follower(ReplicaState replica, LeaderSessions sessions, Runnable onAbsentRange) {
+        this.onAbsentRange = onAbsentRange;
         this.replica = replica;
         this.shard = replica.getShard();
         this.log = replica.getLog();
@@ -99,6 +96,7 @@ public final class Follower {
             throw new MalformedDataException("Leader of " + replica + " in epoch " + leaderEpoch + " sent epoch "
                     + epoch + " after " + log.getEndPosition());
         }
+        replica.recordLeaderHighWatermark(highWatermark);
         boolean hasMarker = epoch > log.getEndEpoch();
         if (hasMarker) {
             log.appendMarker(epoch);
@@ -140,11 +138,6 @@ public final class Follower {
     }
 
     void onSnapshot(LogSnapshot snapshot) {
-        checkFormat(
-                snapshot.start().epoch() <= leaderEpoch,
-                "Snapshot starts after the leader epoch",
-                snapshot.start(),
-                leaderEpoch);
         if (snapshot.start().offset() >= log.getCommittedOffset() || mayDiscardCommittedData(snapshot.start())) {
             LOG.info(
                     "Replica {} ends at {}, before the leader's log; continuing from {}",
@@ -153,6 +146,15 @@ public final class Follower {
                     snapshot.start());
             resetLog(snapshot);
         }
+    }
+
+    /** The leader has checked that this log is a prefix of its own. The data stays, since it may be one of only k copies. */
+    void onSkip(LogSnapshot snapshot, long absentBytes) {
+        CodeProbes.recordHit("replication.tail_join");
+        LOG.debug("Replica {} skips from {} to {}", replica, log.getEndPosition(), snapshot.start());
+        log.skipTo(snapshot, absentBytes);
+        replica.notifyListeners();
+        onAbsentRange.run();
     }
 
     /** Truncates by epoch history, never by the high watermark, and lets the leader check the new log end. */
@@ -261,22 +263,8 @@ public final class Follower {
         return isThrottled() ? SessionKind.THROTTLED : SessionKind.CATCH_UP;
     }
 
-    /** An ISR member is never throttled. */
+    /** The stream of an ISR member is never throttled. */
     private boolean isThrottled() {
-        TopicInfo topic = shard.getImage().topics().get(replica.getId().topicId());
-        if (intake.isInIsr() || topic == null) {
-            return false;
-        }
-        int index = replica.getId().index();
-        int brokerId = shard.getBrokerId();
-        return topic.config().containsReplica(TopicSetting.FOLLOWER_THROTTLED_REPLICAS, index, brokerId)
-                || topic.config()
-                        .containsReplica(
-                                TopicSetting.LEADER_THROTTLED_REPLICAS,
-                                index,
-                                replica.getInfo().leader())
-                || (replica.getInfo().addingReplicas().contains(brokerId)
-                        && shard.getImage().overrides().findValue(brokerId, BrokerSetting.REASSIGNMENT_THROTTLED_RATE)
-                                != null);
+        return !intake.isInIsr() && replica.isThrottled();
     }
 }

@@ -1,15 +1,19 @@
 package io.runflat.replication.follower;
 
+import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 
 /** One subscription of a follower, and what it has yet to tell the leader. */
 final class InboundStream {
+    private static final long NO_SKIP = -1;
+
     private final LeaderSession session;
     private final Follower follower;
     private final ReplicaState replica;
@@ -24,6 +28,8 @@ final class InboundStream {
     private long leaderHighWatermark;
     private long durableStartOffset;
     private long reportedStartOffset;
+    /** The size of the range that the next snapshot skips. */
+    private long skippedBytes = NO_SKIP;
 
     InboundStream(LeaderSession session, Follower follower, ReplicaState replica, Subscription subscription) {
         this.session = session;
@@ -69,6 +75,25 @@ final class InboundStream {
         follower.onData(this, epoch, highWatermark, batches, index, length);
     }
 
+    void onSkip(long absentBytes) {
+        checkFormat(absentBytes >= 0, "Skip has a negative absentBytes", absentBytes);
+        skippedBytes = absentBytes;
+    }
+
+    void onSnapshot(LogSnapshot snapshot) {
+        checkFormat(
+                snapshot.start().epoch() <= subscription.leaderEpoch(),
+                "Snapshot starts after the leader epoch",
+                snapshot.start(),
+                subscription.leaderEpoch());
+        if (skippedBytes == NO_SKIP) {
+            follower.onSnapshot(snapshot);
+        } else {
+            follower.onSkip(snapshot, skippedBytes);
+            skippedBytes = NO_SKIP;
+        }
+    }
+
     void onLogStart(long leaderStartOffset) {
         long startOffset = Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset());
         replica.getLog().advanceStartOffset(startOffset, () -> {
@@ -106,7 +131,7 @@ final class InboundStream {
                 replica.getInfo().partitionEpoch(),
                 log.getEndEpoch() == leaderEpoch ? log.getEndOffset() : BEFORE_MARKER,
                 log.getDurableEpoch() == leaderEpoch ? log.getDurableOffset() : BEFORE_MARKER,
-                true);
+                replica.isComplete());
         if (durableStartOffset > reportedStartOffset) {
             reportedStartOffset = durableStartOffset;
             FollowerMessages.writeLogStartDurable(message, streamId, durableStartOffset);

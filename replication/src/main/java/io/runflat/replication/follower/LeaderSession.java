@@ -186,7 +186,15 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         }
         LogSnapshot snapshot = stream.getReplica().getLog().receiveSnapshotPiece(piece);
         if (snapshot != null) {
-            stream.getFollower().onSnapshot(snapshot);
+            stream.onSnapshot(snapshot);
+        }
+    }
+
+    @Override
+    public void onSkip(long streamId, long absentBytes) {
+        InboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onSkip(absentBytes);
         }
     }
 

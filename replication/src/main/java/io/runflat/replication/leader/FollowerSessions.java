@@ -1,6 +1,5 @@
 package io.runflat.replication.leader;
 
-import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.state.ShardContext;
@@ -8,7 +7,6 @@ import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The connections that followers hold to one shard. */
@@ -17,12 +15,9 @@ public final class FollowerSessions {
     private final FollowerSession.StreamSource streamSource;
     private final List<FollowerSession> sessions = new ArrayList<>();
 
-    public FollowerSessions(ShardContext shard, Function<PartitionId, @Nullable Leader> leaderLookup) {
+    public FollowerSessions(ShardContext shard, FollowerSession.StreamSource streamSource) {
         this.shard = shard;
-        this.streamSource = (subscription, session) -> {
-            Leader leader = leaderLookup.apply(subscription.partitionId());
-            return leader == null ? null : leader.getStreams().openStream(subscription, session);
-        };
+        this.streamSource = streamSource;
     }
 
     public ConnectionListener acceptConnection(SessionKind kind, Connection connection) {

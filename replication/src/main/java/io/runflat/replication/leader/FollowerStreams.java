@@ -21,29 +21,10 @@ final class FollowerStreams {
     /** At most one stream of each follower is open. */
     private final List<OutboundStream> streams = new ArrayList<>();
 
-    FollowerStreams(Leader leader, ReplicaState replica, ReplicaSet replicaSet, FollowerSessions sessions) {
+    FollowerStreams(
+            OutboundStream.Listener listener, ReplicaState replica, ReplicaSet replicaSet, FollowerSessions sessions) {
         this.sessions = sessions;
-        this.listener = new OutboundStream.Listener() {
-            @Override
-            public void onFollowerReport(ReplicaProgress follower) {
-                leader.onFollowerReport(follower);
-            }
-
-            @Override
-            public void onLogStartDurable(ReplicaProgress follower, long startOffset) {
-                leader.onLogStartDurable(follower, startOffset);
-            }
-
-            @Override
-            public void onStreamLost() {
-                leader.onStreamLost();
-            }
-
-            @Override
-            public void requestTick() {
-                leader.requestTick();
-            }
-        };
+        this.listener = listener;
         this.leaderEpoch = replica.getInfo().leaderEpoch();
         this.replica = replica;
         this.log = replica.getLog();
@@ -67,6 +48,11 @@ final class FollowerStreams {
         follower.restartFrom(subscription, log.getCommittedOffset());
         follower.streamLost = false;
         follower.sessionKind = session.getKind();
+        if (session.getKind() != SessionKind.LIVE) {
+            follower.catchUpStartMs =
+                    Math.min(follower.catchUpStartMs, replica.getShard().getTimeMs());
+            listener.requestTick();
+        }
         OutboundStream stream = new OutboundStream(listener, session, follower, replica, subscription);
         streams.add(stream);
         stream.scheduleSend(0);

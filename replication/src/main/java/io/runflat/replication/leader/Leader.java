@@ -13,6 +13,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
@@ -20,9 +21,10 @@ import io.runflat.storage.PartitionLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's leader role for one leader epoch: it appends, advances the high watermark and acknowledges. */
-public final class Leader {
+public final class Leader implements OutboundStream.Listener {
     /** Held appends resume after this long if the controller does not complete a handover. */
     public static final long DRAIN_TIMEOUT_MS = 400;
 
@@ -64,6 +66,7 @@ public final class Leader {
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
         log.appendMarker(epoch);
         self.receivedOffset = log.getEndOffset();
+        self.complete = replica.isComplete();
         onPartitionEpochChanged();
     }
 
@@ -111,8 +114,9 @@ public final class Leader {
         return handoverTarget != PartitionInfo.NO_BROKER && shard.getTimeMs() < drainStartMs + DRAIN_TIMEOUT_MS;
     }
 
-    FollowerStreams getStreams() {
-        return streams;
+    /** See {@link FollowerSession.StreamSource}. */
+    public FollowerSession.@Nullable Stream openStream(Subscription subscription, FollowerSession session) {
+        return streams.openStream(subscription, session);
     }
 
     /** When this epoch began, in the shard's time. */
@@ -160,7 +164,8 @@ public final class Leader {
         tickTask.activate();
     }
 
-    void onLogStartDurable(ReplicaProgress member, long startOffset) {
+    @Override
+    public void onLogStartDurable(ReplicaProgress member, long startOffset) {
         member.durableStartOffset = Math.max(member.durableStartOffset, startOffset);
         pendingLogStarts.completeDurable(replicaSet);
         if (!member.isRequired()) {
@@ -170,6 +175,10 @@ public final class Leader {
 
     public void onDurableAdvanced() {
         self.durableOffset = log.getDurableEpoch() == epoch ? log.getDurableOffset() : BEFORE_MARKER;
+        if (!self.complete && replica.isComplete()) {
+            self.complete = true;
+            tickTask.activate();
+        }
         advanceHighWatermark();
     }
 
@@ -177,7 +186,8 @@ public final class Leader {
         streams.scheduleSend(0);
     }
 
-    void onFollowerReport(ReplicaProgress follower) {
+    @Override
+    public void onFollowerReport(ReplicaProgress follower) {
         if (follower.isRequired()) {
             advanceHighWatermark();
         } else if (isrPolicy.hasCaughtUp(follower)) {
@@ -186,11 +196,13 @@ public final class Leader {
         }
     }
 
-    void requestTick() {
+    @Override
+    public void requestTick() {
         tickTask.activate();
     }
 
-    void onStreamLost() {
+    @Override
+    public void onStreamLost() {
         isrPolicy.proposeRemovals();
         tickTask.activate();
     }

@@ -52,6 +52,9 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
     private long sentStartOffset;
     private int backlogChunkCount;
     private boolean positionChecked;
+    /** Whether {@link #snapshotSender} has the snapshot of a skip. */
+    private boolean skipping;
+
     private boolean queued;
     private boolean closed;
     private @Nullable SessionKind nextSession;
@@ -103,10 +106,12 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         return sentHighWatermark < log.getCommittedOffset() || sentOffset < log.getEndOffset();
     }
 
-    /** Returns 0 while the opening or closing entry is due, so that no backlog delays it. */
+    /** Returns 0 while the opening entry, a skip or the closing entry is due, so that no backlog delays it. */
     @Override
     public long countUnsentRecords() {
-        return closed || !positionChecked ? 0 : log.getEndOffset() - Math.max(sentOffset, log.getStartOffset());
+        boolean isEntryDue =
+                closed || !positionChecked || skipping || TailJoinPolicy.isSkipOverdue(replica, follower, sentOffset);
+        return isEntryDue ? 0 : log.getEndOffset() - Math.max(sentOffset, log.getStartOffset());
     }
 
     @Override
@@ -120,6 +125,9 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         follower.reportedPartitionEpoch = partitionEpoch;
         follower.receivedOffset = receivedOffset;
         follower.durableOffset = durableOffset;
+        if (receivedOffset >= log.getCommittedOffset()) {
+            follower.catchUpStartMs = ReplicaProgress.NOT_CATCHING_UP;
+        }
         if (follower.complete != complete) {
             follower.complete = complete;
             listener.requestTick();
@@ -201,6 +209,13 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
             // The start offset may be inside the batch that the follower needs next, and then no snapshot is needed.
             snapshotSender = snapshot.start().offset() > sentOffset ? new SnapshotSender(snapshot) : null;
         }
+        if (snapshotSender == null
+                && session.getKind() != SessionKind.LIVE
+                && TailJoinPolicy.shouldSkip(replica, follower, sentOffset)) {
+            skipping = true;
+            snapshotSender = new SnapshotSender(log.createCommittedSnapshot());
+            LeaderMessages.writeSkip(message, id, log.getRanges().estimateBytes(sentOffset, log.getCommittedOffset()));
+        }
         if (snapshotSender == null) {
             return true;
         }
@@ -212,6 +227,11 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         }
         if (!snapshotSender.isComplete()) {
             scheduleSend(MAX_CHUNK_BYTES);
+            return false;
+        }
+        if (skipping) {
+            follower.catchUpStartMs = ReplicaProgress.NOT_CATCHING_UP;
+            close(SessionKind.LIVE);
             return false;
         }
         CodeProbes.recordHit("replication.snapshot_sent");

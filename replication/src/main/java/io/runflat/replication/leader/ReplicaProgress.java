@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about one replica, itself included, within one leader epoch. */
 final class ReplicaProgress {
+    static final long NOT_CATCHING_UP = Long.MAX_VALUE;
+
     private static final int NOT_REPORTED = -1;
 
     final int brokerId;
@@ -37,6 +39,9 @@ final class ReplicaProgress {
     /** The session of the open stream, or null without one. */
     @Nullable
     SessionKind sessionKind;
+    /** When it opened its first catch-up stream since it last skipped or reached the high watermark. */
+    long catchUpStartMs = NOT_CATCHING_UP;
+
     /** Whether the stream ended because its connection closed. */
     boolean streamLost;
 
@@ -68,6 +73,9 @@ final class ReplicaProgress {
 
     /** Forgets the earlier reports, since the follower may have restarted or lost its log. */
     void restartFrom(Subscription newSubscription, long newAdmissionOffset) {
+        if (subscription != null && subscription.brokerEpoch() != newSubscription.brokerEpoch()) {
+            catchUpStartMs = NOT_CATCHING_UP;
+        }
         subscription = newSubscription;
         admissionOffset = newAdmissionOffset;
         receivedOffset = BEFORE_MARKER;

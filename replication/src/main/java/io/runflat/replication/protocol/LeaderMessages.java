@@ -17,6 +17,7 @@ public final class LeaderMessages {
     private static final byte DIVERGED = 4;
     private static final byte CLOSED = 5;
     private static final byte SNAPSHOT_PIECE = 6;
+    private static final byte SKIP = 7;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -26,6 +27,12 @@ public final class LeaderMessages {
 
         /** The leader no longer has the data that the follower needs. The stream continues from the snapshot after its last piece. */
         void onSnapshotPiece(long streamId, SnapshotPiece piece);
+
+        /**
+         * Since version 2. The next snapshot is at the high watermark: the follower keeps its data, and the offsets up to the
+         * snapshot become an absent range of about {@code absentBytes}.
+         */
+        void onSkip(long streamId, long absentBytes);
 
         void onLogStart(long streamId, long startOffset);
 
@@ -68,6 +75,10 @@ public final class LeaderMessages {
         message.writeInt(piece.history().length).writeBytes(piece.history());
     }
 
+    public static void writeSkip(ByteBuf message, long streamId, long absentBytes) {
+        Fields.writeEntryHeader(message, SKIP, streamId).writeLong(absentBytes);
+    }
+
     public static void writeLogStart(ByteBuf message, long streamId, long startOffset) {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
@@ -95,6 +106,7 @@ public final class LeaderMessages {
                             streamId,
                             readPiece(message, message.readBoolean(), message.readBoolean(), FormatVersion.CURRENT));
                 }
+                case SKIP -> handler.onSkip(streamId, Fields.readLong(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {

@@ -1,7 +1,10 @@
 package io.runflat.replication.protocol;
 
+import static io.runflat.common.Checks.checkFormat;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.WorkClass;
 
 /**
  * Asks any replica for its data in a range. The response starts with a {@link RepairResponse}. Protocol version 1 has only
@@ -10,8 +13,21 @@ import io.runflat.common.PartitionId;
  * @param anchorOffset if the replica stores this offset in a range that starts above {@code offset}, the response starts
  *     there; or {@link #NO_ANCHOR}
  */
-public record RepairRequest(PartitionId partitionId, long offset, long endOffset, long anchorOffset) {
-    public static final int MAX_SIZE = Fields.PARTITION_ID_SIZE + 3 * Long.BYTES;
+public record RepairRequest(PartitionId partitionId, long offset, long endOffset, long anchorOffset, Purpose purpose) {
+    public enum Purpose {
+        /** Repair or backfill. */
+        BACKGROUND,
+        /** Backfill under an operator's rates, at both ends. */
+        THROTTLED,
+        /** A consumer waits for the data. */
+        READER;
+
+        public WorkClass getWorkClass() {
+            return this == READER ? WorkClass.REPLAY : WorkClass.BACKFILL;
+        }
+    }
+
+    public static final int MAX_SIZE = Fields.PARTITION_ID_SIZE + 3 * Long.BYTES + Byte.BYTES;
     public static final long NO_ANCHOR = -1;
 
     public static String getServiceName(int shardIndex) {
@@ -22,15 +38,23 @@ public record RepairRequest(PartitionId partitionId, long offset, long endOffset
         PartitionId partitionId = Fields.readPartitionId(message);
         long offset = Fields.readLong(message);
         return protocolVersion == 1
-                ? new RepairRequest(partitionId, offset, Long.MAX_VALUE, NO_ANCHOR)
-                : new RepairRequest(partitionId, offset, Fields.readLong(message), Fields.readLong(message));
+                ? new RepairRequest(partitionId, offset, Long.MAX_VALUE, NO_ANCHOR, Purpose.BACKGROUND)
+                : new RepairRequest(
+                        partitionId, offset, Fields.readLong(message), Fields.readLong(message), readPurpose(message));
+    }
+
+    private static Purpose readPurpose(ByteBuf message) {
+        Fields.requireBytes(message, Byte.BYTES);
+        int ordinal = message.readUnsignedByte();
+        checkFormat(ordinal < Purpose.values().length, "Repair request has an unknown purpose", ordinal);
+        return Purpose.values()[ordinal];
     }
 
     public void writeTo(ByteBuf message, int protocolVersion) {
         Fields.writePartitionId(message, partitionId);
         message.writeLong(offset);
         if (protocolVersion > 1) {
-            message.writeLong(endOffset).writeLong(anchorOffset);
+            message.writeLong(endOffset).writeLong(anchorOffset).writeByte(purpose.ordinal());
         }
     }
 }

@@ -59,6 +59,10 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
                 startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times));
     }
 
+    public int getDataBytes() {
+        return data instanceof RangeData.Records records ? records.data().readableBytes() : 0;
+    }
+
     public void writeTo(ByteBuf message, int protocolVersion) {
         message.writeLong(startOffset).writeLong(data instanceof RangeData.Missing(long endOffset) ? endOffset : 0);
         if (protocolVersion > 1) {

@@ -1,11 +1,11 @@
 package io.runflat.replication.repair;
 
 import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,34 +13,34 @@ import org.jspecify.annotations.Nullable;
  * window, which is one of its segments. Within a window, fetches ascend.
  */
 final class BackfillPlan implements FetchPlan {
-    private static final long NO_OFFSET = -1;
-
+    private final ReplicaState replica;
     private final PartitionLog log;
-    private boolean enabled = true;
-    private long priorityOffset = NO_OFFSET;
 
     /** The sweep has visited the offsets above the window. Those from {@link #nextOffset} to its end remain. */
     private OffsetRange window = new OffsetRange(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private long nextOffset = Long.MAX_VALUE;
     private RangeFetch.@Nullable Target target;
-    private boolean isPriorityTarget;
 
-    BackfillPlan(PartitionLog log) {
-        this.log = log;
+    BackfillPlan(ReplicaState replica) {
+        this.replica = replica;
+        this.log = replica.getLog();
     }
 
-    void setEnabled(boolean newEnabled) {
-        enabled = newEnabled;
-    }
-
-    void prioritizeOffset(long offset) {
-        priorityOffset = offset;
+    @Override
+    public RepairRequest.Purpose getPurpose() {
+        return replica.isThrottled() ? RepairRequest.Purpose.THROTTLED : RepairRequest.Purpose.BACKGROUND;
     }
 
     @Override
     public boolean hasRanges() {
-        return enabled && !log.getRanges().isComplete();
+        return !log.getRanges().isComplete() && replica.shouldBackfill();
+    }
+
+    /** Backfill leaves the last free space to the producers. */
+    @Override
+    public boolean isPaused() {
+        return !replica.shouldBackfill() || !replica.getDirectory().hasSpareSpace();
     }
 
     @Override
@@ -51,20 +51,13 @@ final class BackfillPlan implements FetchPlan {
 
     @Override
     public RangeFetch.@Nullable Target chooseTarget() {
-        long anchorOffset = priorityOffset;
-        priorityOffset = NO_OFFSET;
-        Optional<RangeFetch.Target> priority = listAbsentRanges(0, Long.MAX_VALUE).stream()
-                .filter(range -> range.containsOffset(anchorOffset))
-                .map(range -> new RangeFetch.Target(range, anchorOffset))
-                .findFirst();
-        isPriorityTarget = priority.isPresent();
-        target = priority.orElseGet(this::chooseNextTarget);
+        target = isPaused() ? null : chooseNextTarget();
         return target;
     }
 
     @Override
     public void recordResult(RangeFetch.Result result) {
-        if (target == null || isPriorityTarget) {
+        if (target == null) {
             return;
         }
         if (target.anchorOffset() != RepairRequest.NO_ANCHOR) {
@@ -91,7 +84,7 @@ final class BackfillPlan implements FetchPlan {
                 .map(AbsentRange::range)
                 .map(range -> new OffsetRange(
                         Math.max(startOffset, range.startOffset()), Math.min(endOffset, range.endOffset())))
-                .filter(range -> enabled && range.startOffset() < range.endOffset())
+                .filter(range -> range.startOffset() < range.endOffset())
                 .toList();
     }
 }

@@ -3,7 +3,7 @@ package io.runflat.replication.repair;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the ranges of a {@link FetchSweep}. Each sweep ends, whether or not its fetches succeed. */
-interface FetchPlan {
+interface FetchPlan extends RangeFetch.Policy {
     boolean hasRanges();
 
     void startSweep();

@@ -5,6 +5,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.ScheduledTask;
 import io.runflat.replication.state.ReplicaState;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the fetches of one plan, one at a time. Sweeps repeat, with a backoff, while the plan has ranges. */
@@ -14,10 +15,9 @@ final class FetchSweep {
 
     private final ReplicaState replica;
     private final FetchPlan plan;
-    private final RepairScheduler.StepQueue queue;
+    private final Supplier<RepairScheduler.StepQueue> queueSource;
     private final RepairPeers peers;
     private final LongConsumer onSweepCopied;
-    private final Runnable step = this::startFetch;
 
     private @Nullable RangeFetch fetch;
     private @Nullable ScheduledTask nextSweep;
@@ -25,25 +25,24 @@ final class FetchSweep {
     private boolean stopped;
     private long backoffMs = MIN_BACKOFF_MS;
     private long sweepBytes;
-    private long copiedBytes;
 
     /** {@code onSweepCopied} receives the bytes of each sweep that has replaced a range. */
     FetchSweep(
             ReplicaState replica,
             FetchPlan plan,
-            RepairScheduler.StepQueue queue,
+            Supplier<RepairScheduler.StepQueue> queueSource,
             RepairPeers peers,
             LongConsumer onSweepCopied) {
         this.replica = replica;
         this.plan = plan;
-        this.queue = queue;
+        this.queueSource = queueSource;
         this.peers = peers;
         this.onSweepCopied = onSweepCopied;
     }
 
-    /** Includes the data of the running fetch. */
-    long getCopiedBytes() {
-        return copiedBytes + (fetch == null ? 0 : fetch.getReceivedBytes());
+    /** The data of the running fetch, which has not replaced its range yet. */
+    long getPendingBytes() {
+        return fetch == null ? 0 : fetch.getReceivedBytes();
     }
 
     /** Starts at once if the plan has ranges. */
@@ -52,9 +51,11 @@ final class FetchSweep {
         startSweep();
     }
 
-    /** The next fetch precedes the waiting ones of other replicas. */
-    void expediteFetch() {
-        queue.moveToFront(step);
+    /** Like {@link #requestSweep}, but keeps a pending backoff, so it may be called at any rate. */
+    void requestSweepIfIdle() {
+        if (nextSweep == null) {
+            startSweep();
+        }
     }
 
     void stop() {
@@ -66,30 +67,35 @@ final class FetchSweep {
     }
 
     private void startSweep() {
+        if (nextSweep != null) {
+            nextSweep.cancel();
+            nextSweep = null;
+        }
         if (!running && !stopped && plan.hasRanges()) {
-            if (nextSweep != null) {
-                nextSweep.cancel();
-            }
             running = true;
             plan.startSweep();
-            queue.submitStep(step);
+            submitFetch();
         }
     }
 
-    private void startFetch() {
+    private void submitFetch() {
+        RepairScheduler.StepQueue queue = queueSource.get();
+        queue.submitStep(() -> startFetch(queue));
+    }
+
+    private void startFetch(RepairScheduler.StepQueue queue) {
         RangeFetch.Target target =
                 stopped || replica.getDirectory().getHealth() == DirectoryHealth.FAILED ? null : plan.chooseTarget();
         if (target == null) {
             queue.completeStep();
             finishSweep();
         } else {
-            fetch = new RangeFetch(replica, peers, target, this::completeFetch);
+            fetch = new RangeFetch(replica, peers, plan, target, result -> completeFetch(queue, result));
             fetch.continueFetch();
         }
     }
 
-    private void completeFetch(RangeFetch.Result result) {
-        copiedBytes = getCopiedBytes();
+    private void completeFetch(RepairScheduler.StepQueue queue, RangeFetch.Result result) {
         fetch = null;
         if (result.copiedBytes() > 0) {
             CodeProbes.recordHit("replication.range_repaired");
@@ -97,7 +103,7 @@ final class FetchSweep {
             backoffMs = MIN_BACKOFF_MS;
         }
         plan.recordResult(result);
-        queue.submitStep(step);
+        submitFetch();
         queue.completeStep();
     }
 

@@ -4,13 +4,14 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.RepairRequest.Purpose;
 import io.runflat.replication.protocol.RepairResponse;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeWriter;
-import io.runflat.storage.WorkClass;
 import io.runflat.storage.WriteTimes;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -39,8 +40,25 @@ final class RangeFetch {
      * What to fetch.
      *
      * @param anchorOffset see {@link RepairRequest}
+     * @param maxBytes the fetch ends once it has received this much
      */
-    record Target(OffsetRange range, long anchorOffset) {}
+    record Target(OffsetRange range, long anchorOffset, long maxBytes) {
+        Target(OffsetRange range, long anchorOffset) {
+            this(range, anchorOffset, Long.MAX_VALUE);
+        }
+    }
+
+    /** How the fetch runs. Both answers may change while it does. */
+    interface Policy {
+        default Purpose getPurpose() {
+            return Purpose.BACKGROUND;
+        }
+
+        /** Returns whether the fetch should commit what it has and end. */
+        default boolean isPaused() {
+            return false;
+        }
+    }
 
     /**
      * The offsets that a fetch has replaced, or that no peer could supply now.
@@ -53,6 +71,9 @@ final class RangeFetch {
     private final PartitionLog log;
     private final RepairPeers peers;
     private final Queue<BrokerInfo> remainingPeers;
+    private final Policy policy;
+    private final long maxBytes;
+    private final int partitionEpoch;
     private final Consumer<Result> callback;
 
     /** The replicas that have no good copy from {@link #startOffset} to {@link #missingEndOffset}. */
@@ -76,7 +97,10 @@ final class RangeFetch {
     private boolean requestOpen;
     private boolean finished;
 
-    RangeFetch(ReplicaState replica, RepairPeers peers, Target target, Consumer<Result> callback) {
+    RangeFetch(ReplicaState replica, RepairPeers peers, Policy policy, Target target, Consumer<Result> callback) {
+        this.policy = policy;
+        this.maxBytes = target.maxBytes();
+        this.partitionEpoch = replica.getInfo().partitionEpoch();
         this.replica = replica;
         this.log = replica.getLog();
         this.peers = peers;
@@ -103,7 +127,10 @@ final class RangeFetch {
         if (current != null && pendingWriteCount == 0 && current.getEndOffset() < nextOffset) {
             handleRejectedData(current);
         }
-        if (nextOffset < endOffset && !remainingPeers.isEmpty()) {
+        if (pendingWriteCount == 0) {
+            cancelWriteTimeout();
+        }
+        if (nextOffset < endOffset && !remainingPeers.isEmpty() && receivedBytes < maxBytes && !policy.isPaused()) {
             if (pendingWriteCount < MAX_PENDING_WRITES && !hasRejectedData) {
                 sendRequest(remainingPeers.element());
             }
@@ -122,13 +149,26 @@ final class RangeFetch {
 
     private void sendRequest(BrokerInfo peer) {
         requestOpen = true;
-        peers.sendRequest(peer, new RepairRequest(replica.getId(), nextOffset, endOffset, anchorOffset), response -> {
-            requestOpen = false;
-            if (!finished) {
-                handleResponse(peer.id(), response);
-                continueFetch();
-            }
-        });
+        ShardContext shard = replica.getShard();
+        shard.waitForThrottle(
+                shard.getFollowerThrottle(), () -> !finished && policy.getPurpose() == Purpose.THROTTLED, () -> {
+                    if (!finished) {
+                        RepairRequest request = new RepairRequest(
+                                replica.getId(), nextOffset, endOffset, anchorOffset, policy.getPurpose());
+                        peers.sendRequest(peer, request, response -> completeRequest(peer, request, response));
+                    }
+                });
+    }
+
+    private void completeRequest(BrokerInfo peer, RepairRequest request, RepairResponse response) {
+        requestOpen = false;
+        if (request.purpose() == Purpose.THROTTLED) {
+            replica.getShard().getFollowerThrottle().chargeBytes(response.getDataBytes());
+        }
+        if (!finished) {
+            handleResponse(peer.id(), response);
+            continueFetch();
+        }
     }
 
     private void handleResponse(int peerId, RepairResponse response) {
@@ -166,7 +206,8 @@ final class RangeFetch {
         long firstOffset = records.range().startOffset();
         RangeWriter current = writer;
         if (current == null && firstOffset <= Math.max(nextOffset, log.getStartOffset()) && firstOffset < endOffset) {
-            current = log.getRanges().createWriter(firstOffset, endOffset, WorkClass.BACKFILL);
+            current = log.getRanges()
+                    .createWriter(firstOffset, endOffset, policy.getPurpose().getWorkClass());
             writer = current;
             writerStartOffset = firstOffset;
         } else if (current == null || firstOffset != nextOffset) {
@@ -206,10 +247,20 @@ final class RangeFetch {
         }
         if (current != null) {
             current.abortRange();
-        } else if (lackingBrokerIds.containsAll(replica.getInfo().replicas())) {
+        } else if (isLossCertain()) {
             declareLoss(new OffsetRange(startOffset, missingEndOffset));
         }
         reportResult(missingEndOffset, 0);
+    }
+
+    /**
+     * After a metadata change, a peer that lacked the offsets may have copied them from one that was then released. A
+     * reader's offset may be inside a batch, so it leaves the decision to the backfill.
+     */
+    private boolean isLossCertain() {
+        return lackingBrokerIds.containsAll(replica.getInfo().replicas())
+                && replica.getInfo().partitionEpoch() == partitionEpoch
+                && policy.getPurpose() != Purpose.READER;
     }
 
     private void declareLoss(OffsetRange range) {

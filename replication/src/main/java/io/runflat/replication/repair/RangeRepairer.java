@@ -1,5 +1,6 @@
 package io.runflat.replication.repair;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.replication.state.ReplicaState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,24 +13,31 @@ public final class RangeRepairer {
     /** Many backfills may wait for the background budget of one busy peer. */
     private static final long BACKFILL_TIMEOUT_MS = 15_000;
 
-    private final BackfillPlan backfillPlan;
+    private final ReaderPlan readerPlan;
     private final FetchSweep repair;
     private final FetchSweep backfill;
+    private final FetchSweep readerFetch;
 
     public RangeRepairer(ReplicaState replica, RepairScheduler scheduler) {
-        this.backfillPlan = new BackfillPlan(replica.getLog());
+        this.readerPlan = new ReaderPlan(replica.getLog());
         this.repair = new FetchSweep(
                 replica,
                 new RepairPlan(replica.getLog()),
-                scheduler.repairs,
+                () -> scheduler.repairs,
                 new RepairPeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
                 sizeBytes -> LOG.warn("Repaired {} with {} bytes from its peers", replica, sizeBytes));
         this.backfill = new FetchSweep(
                 replica,
-                backfillPlan,
-                scheduler.backfills,
+                new BackfillPlan(replica),
+                () -> replica.isThrottled() ? scheduler.throttledBackfills : scheduler.backfills,
                 new RepairPeers(replica, scheduler.transport, BACKFILL_TIMEOUT_MS),
                 sizeBytes -> LOG.debug("Backfilled {} with {} bytes from its peers", replica, sizeBytes));
+        this.readerFetch = new FetchSweep(
+                replica,
+                readerPlan,
+                () -> scheduler.readerFetches,
+                new RepairPeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
+                _ -> CodeProbes.recordHit("replication.fetched_for_reader"));
     }
 
     /** Starts at once if the log has a damaged or an absent range. */
@@ -38,25 +46,25 @@ public final class RangeRepairer {
         backfill.requestSweep();
     }
 
-    /** Backfill is enabled at first. Disabling it lets the running fetch finish. */
-    public void setBackfillEnabled(boolean enabled) {
-        backfillPlan.setEnabled(enabled);
+    /** Starts at once if the replica should backfill, which a metadata change may have decided. */
+    public void requestBackfill() {
         backfill.requestSweep();
     }
 
-    /** A reader waits at the absent {@code offset}, so the next fetch copies the segment that contains it. */
-    public void prioritizeOffset(long offset) {
-        backfillPlan.prioritizeOffset(offset);
-        backfill.expediteFetch();
+    /** A reader waits at the absent {@code offset}. The log's listener is told when it has arrived. */
+    public void fetchForReader(long offset) {
+        readerPlan.requestOffset(offset);
+        readerFetch.requestSweepIfIdle();
     }
 
-    /** The bytes that backfill has received since this replica was opened. */
-    public long getBackfilledBytes() {
-        return backfill.getCopiedBytes();
+    /** The bytes that backfill has received for a range that is still absent. */
+    public long getPendingBackfillBytes() {
+        return backfill.getPendingBytes();
     }
 
     public void stop() {
         repair.stop();
         backfill.stop();
+        readerFetch.stop();
     }
 }

@@ -5,10 +5,11 @@ import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Bounds the running fetches of one shard, and with them their memory. Repairs do not wait for backfills. */
+/** Bounds the running fetches of one shard, and with them their memory. Each kind of fetch has its own queue, so none waits for a slower kind. */
 public final class RepairScheduler {
     private static final int MAX_RUNNING_REPAIRS = 2;
     private static final int MAX_RUNNING_BACKFILLS = 2;
+    private static final int MAX_RUNNING_READER_FETCHES = 2;
 
     /** Runs steps in submission order. */
     static final class StepQueue {
@@ -28,13 +29,6 @@ public final class RepairScheduler {
             startSteps();
         }
 
-        /** Does nothing unless {@code step} is queued. */
-        void moveToFront(Runnable step) {
-            if (queuedSteps.remove(step)) {
-                queuedSteps.addFirst(step);
-            }
-        }
-
         void completeStep() {
             runningCount--;
             startSteps();
@@ -51,10 +45,14 @@ public final class RepairScheduler {
     final Transport transport;
     final StepQueue repairs;
     final StepQueue backfills;
+    final StepQueue throttledBackfills;
+    final StepQueue readerFetches;
 
     public RepairScheduler(EventLoop loop, Transport transport) {
         this.transport = transport;
         this.repairs = new StepQueue(loop, MAX_RUNNING_REPAIRS);
         this.backfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
+        this.throttledBackfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
+        this.readerFetches = new StepQueue(loop, MAX_RUNNING_READER_FETCHES);
     }
 }

@@ -65,6 +65,7 @@ final class PositionReporter {
                 replica.getInfo().leaderEpoch(),
                 replica.getDirectory().getId(),
                 replica.getLog().getEndPosition(),
-                replica.getLog().getStartOffset());
+                replica.getLog().getStartOffset(),
+                !replica.isComplete());
     }
 }

@@ -71,6 +71,10 @@ final class Replica implements Partition, PartitionLog.Listener {
         return leader;
     }
 
+    long getRemainingBackfillBytes() {
+        return Math.max(0, log.getRanges().getAbsentBytes() - repairer.getPendingBackfillBytes());
+    }
+
     void applyTopic(TopicInfo topic) {
         PartitionInfo previous = state.getInfo();
         TopicConfig previousConfig = state.getTopic().config();
@@ -90,6 +94,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         } else if (follower != null) {
             follower.onPartitionEpochChanged();
         }
+        repairer.requestBackfill();
         admission.decideWaitingBatches();
         state.notifyListeners();
     }
@@ -114,7 +119,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (leaderId == state.getShard().getBrokerId()) {
             leader = new Leader(state, proposals, followerSessions);
         } else if (leaderId != PartitionInfo.NO_BROKER) {
-            follower = new Follower(state, leaderSessions);
+            follower = new Follower(state, leaderSessions, repairer::requestBackfill);
         }
     }
 
@@ -232,6 +237,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+    public long countMissingOffsets() {
+        return state.countMissingOffsets();
+    }
+
+    @Override
     public EpochHistory getEpochHistory() {
         return log.getEpochHistory();
     }
@@ -247,9 +257,14 @@ final class Replica implements Partition, PartitionLog.Listener {
             return ReadStatus.FAILED;
         }
         long highWatermark = log.getCommittedOffset();
-        return offset >= highWatermark
+        ReadStatus status = offset >= highWatermark
                 ? ReadStatus.OK
                 : log.read(offset, highWatermark, maxBytes, allowOversizedBatch, sink);
+        if (status == ReadStatus.ABSENT) {
+            repairer.fetchForReader(offset);
+            return ReadStatus.PENDING;
+        }
+        return status;
     }
 
     @Override

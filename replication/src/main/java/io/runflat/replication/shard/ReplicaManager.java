@@ -11,6 +11,10 @@ import io.runflat.replication.Shards;
 import io.runflat.replication.state.CatchUpThrottle;
 import io.runflat.replication.state.FollowerDelayListener;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.status.BackfillProgress;
+import io.runflat.replication.status.BackfillTracker;
+import io.runflat.replication.status.BrokerStatus;
+import io.runflat.replication.status.StatusService;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.Transport;
 import java.util.List;
@@ -19,24 +23,32 @@ import java.util.stream.IntStream;
 
 /** The entry point of the replication module: one shard for each event loop, all following the metadata. */
 public final class ReplicaManager implements Shards, MetadataListener {
+    /** Copying this much costs less than a separate segment, a snapshot and two metadata changes. */
+    public static final long DEFAULT_MAX_CATCH_UP_BYTES = 4 << 20;
+
     private final List<ReplicaShard> shards;
+    private final BackfillTracker backfillTracker;
     private final List<ShardContext> contexts;
     private volatile ClusterImage image = ClusterImage.EMPTY;
     private volatile boolean isolated;
 
-    /** @param directoryMissing whether an entry of {@code log.dirs} could not be opened and is not in {@code directories} */
+    /**
+     * @param directoryMissing whether an entry of {@code log.dirs} could not be opened and is not in {@code directories}
+     * @param maxCatchUpBytes a follower with a larger backlog joins at the high watermark
+     */
     public ReplicaManager(
             int brokerId,
             List<? extends EventLoop> shardLoops,
             List<DataDirectory> directories,
             boolean directoryMissing,
+            long maxCatchUpBytes,
             Transport transport,
             ControllerChannel controller) {
         Clock clock = shardLoops.getFirst().getClock();
         CatchUpThrottle leaderThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.LEADER_THROTTLED_RATE);
         CatchUpThrottle followerThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.FOLLOWER_THROTTLED_RATE);
         this.contexts = shardLoops.stream()
-                .map(loop -> new ShardContext(brokerId, loop, leaderThrottle, followerThrottle))
+                .map(loop -> new ShardContext(brokerId, loop, leaderThrottle, followerThrottle, maxCatchUpBytes))
                 .toList();
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
@@ -45,6 +57,17 @@ public final class ReplicaManager implements Shards, MetadataListener {
                     return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller);
                 })
                 .toList();
+        this.backfillTracker = new BackfillTracker(clock, shards.size());
+        shards.forEach(shard -> shard.getLoop().execute(() -> shard.startSampling(backfillTracker)));
+        transport.registerService(
+                BrokerStatus.SERVICE_NAME,
+                shardLoops.getFirst(),
+                connection -> new StatusService(connection, directories, backfillTracker));
+    }
+
+    /** Thread-safe. */
+    public BackfillProgress getBackfillProgress() {
+        return backfillTracker.getProgress();
     }
 
     @Override

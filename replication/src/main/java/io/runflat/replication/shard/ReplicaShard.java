@@ -14,16 +14,19 @@ import io.runflat.replication.Shard;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.admission.ForwardingService;
 import io.runflat.replication.follower.LeaderSessions;
+import io.runflat.replication.leader.FollowerSession;
 import io.runflat.replication.leader.FollowerSessions;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.repair.RepairScheduler;
 import io.runflat.replication.repair.RepairService;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.status.BackfillTracker;
 import io.runflat.storage.PartitionLog;
 import io.runflat.transport.Transport;
 import java.util.ArrayList;
@@ -74,7 +77,7 @@ final class ReplicaShard implements Shard {
         this.repairs = new RepairScheduler(context.getLoop(), transport);
         this.forwarder = new BatchForwarder(context, transport);
         this.leaderSessions = new LeaderSessions(context, transport);
-        this.followerSessions = new FollowerSessions(context, this::findLeader);
+        this.followerSessions = new FollowerSessions(context, this::openStream);
         this.positionReporter = new PositionReporter(context, controller, replicas.values());
         EventLoop loop = context.getLoop();
         transport.registerService(
@@ -89,7 +92,20 @@ final class ReplicaShard implements Shard {
         transport.registerService(
                 RepairRequest.getServiceName(index),
                 loop,
-                connection -> new RepairService(loop, connection, this::findLog));
+                connection -> new RepairService(context, connection, this::findLog));
+    }
+
+    void startSampling(BackfillTracker tracker) {
+        getLoop().schedulePeriodic(BackfillTracker.SAMPLE_INTERVAL_MS, () -> {
+            Map<PartitionId, Long> remainingBytes = new LinkedHashMap<>();
+            for (Replica replica : replicas.values()) {
+                ReplicaState state = replica.getState();
+                if (!state.isComplete() && state.shouldBackfill()) {
+                    remainingBytes.put(state.getId(), replica.getRemainingBackfillBytes());
+                }
+            }
+            tracker.recordSample(index, remainingBytes);
+        });
     }
 
     /** Thread-safe. */
@@ -236,9 +252,10 @@ final class ReplicaShard implements Shard {
         return info != null && info.replicas().contains(context.getBrokerId());
     }
 
-    private @Nullable Leader findLeader(PartitionId partitionId) {
-        Replica replica = replicas.get(partitionId);
-        return replica == null ? null : replica.findLeader();
+    private FollowerSession.@Nullable Stream openStream(Subscription subscription, FollowerSession session) {
+        Replica replica = replicas.get(subscription.partitionId());
+        Leader leader = replica == null ? null : replica.findLeader();
+        return leader == null ? null : leader.openStream(subscription, session);
     }
 
     private @Nullable PartitionLog findLog(PartitionId partitionId) {

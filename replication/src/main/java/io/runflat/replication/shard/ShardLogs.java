@@ -88,10 +88,11 @@ final class ShardLogs {
         }
     }
 
-    /** Deletes the copies in directories that were absent for a while, once the replica is in sync and undamaged. */
+    /** Deletes the copies in directories that were absent for a while, once the replica is in sync, complete and undamaged. */
     void deleteObsoleteCopies(ReplicaState replica) {
         if (directories.size() == 1
                 || !replica.getInfo().isr().contains(shard.getBrokerId())
+                || !replica.isComplete()
                 || replica.getLog().getDamage().findCorruptRange(0) != null
                 || replica.getLog().getDamage().findLostRange(0) != null) {
             return;

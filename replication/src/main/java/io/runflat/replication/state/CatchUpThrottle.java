@@ -5,7 +5,7 @@ import io.runflat.common.TokenBucket;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 
-/** An operator's rate for one direction of a broker's throttled sessions. All shards share it. Thread-safe. */
+/** An operator's rate for one direction of a broker's throttled catch-up and backfill. All shards share it. Thread-safe. */
 public final class CatchUpThrottle {
     private static final double BURST_SECONDS = 0.1;
 
@@ -29,5 +29,10 @@ public final class CatchUpThrottle {
         long nowNanos = clock.getMonotonicNanos();
         bucket.setRate(bytesPerSecond, BURST_SECONDS * bytesPerSecond, nowNanos);
         return bucket.tryConsumeTokens(byteCount, nowNanos);
+    }
+
+    /** Charges for a transfer whose size was not known in advance. */
+    public void chargeBytes(long byteCount) {
+        bucket.consumeTokens((double) byteCount, clock.getMonotonicNanos());
     }
 }

@@ -1,8 +1,11 @@
 package io.runflat.replication.state;
 
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.TopicSetting;
+import io.runflat.storage.AbsentRange;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
@@ -17,6 +20,7 @@ public final class ReplicaState {
     private final PartitionLog log;
     private TopicInfo topic;
     private PartitionInfo info;
+    private long leaderHighWatermark;
     /** Replaced on change, since a listener may add or remove listeners. */
     private List<Runnable> listeners = List.of();
 
@@ -71,6 +75,41 @@ public final class ReplicaState {
             log.advanceCommittedOffset(highWatermark);
             notifyListeners();
         }
+    }
+
+    /** Returns whether an operator's rates limit this replica's catch-up and backfill. */
+    public boolean isThrottled() {
+        int index = getId().index();
+        int brokerId = shard.getBrokerId();
+        return topic.config().containsReplica(TopicSetting.FOLLOWER_THROTTLED_REPLICAS, index, brokerId)
+                || topic.config().containsReplica(TopicSetting.LEADER_THROTTLED_REPLICAS, index, info.leader())
+                || (info.addingReplicas().contains(brokerId)
+                        && shard.getImage().overrides().findValue(brokerId, BrokerSetting.REASSIGNMENT_THROTTLED_RATE)
+                                != null);
+    }
+
+    public void recordLeaderHighWatermark(long highWatermark) {
+        leaderHighWatermark = highWatermark;
+    }
+
+    /** Returns whether the log has no absent range, and would have none after a crash. */
+    public boolean isComplete() {
+        return log.getRanges().isComplete() && log.getRanges().getContiguousDurableOffset() >= log.getDurableOffset();
+    }
+
+    /** A leader backfills even as a temporary substitute, since consumers read from it. */
+    public boolean shouldBackfill() {
+        return info.leader() == shard.getBrokerId() || info.shouldBackfill(shard.getBrokerId());
+    }
+
+    /** Returns how many committed offsets this replica is known to lack, after its log end or in absent ranges. */
+    public long countMissingOffsets() {
+        long offsetCount =
+                info.isr().contains(shard.getBrokerId()) ? 0 : Math.max(0, leaderHighWatermark - log.getEndOffset());
+        for (AbsentRange absent : log.getRanges().listAbsentRanges()) {
+            offsetCount += absent.range().endOffset() - absent.range().startOffset();
+        }
+        return offsetCount;
     }
 
     public void addListener(Runnable listener) {

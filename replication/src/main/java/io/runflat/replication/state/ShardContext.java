@@ -5,6 +5,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all replicas of one shard share: identity, metadata, time and listener notification. */
@@ -16,6 +17,7 @@ public final class ShardContext {
     private final Ticker ticker;
     private final CatchUpThrottle leaderThrottle;
     private final CatchUpThrottle followerThrottle;
+    private final long maxCatchUpBytes;
     private final HandoverPacer handoverPacer = new HandoverPacer();
     private final ArrayDeque<ReplicaState> changedReplicas = new ArrayDeque<>();
     private final CoalescedTask notification;
@@ -26,7 +28,12 @@ public final class ShardContext {
     private volatile FollowerDelayListener delayListener = (_, _) -> {};
 
     public ShardContext(
-            int brokerId, EventLoop loop, CatchUpThrottle leaderThrottle, CatchUpThrottle followerThrottle) {
+            int brokerId,
+            EventLoop loop,
+            CatchUpThrottle leaderThrottle,
+            CatchUpThrottle followerThrottle,
+            long maxCatchUpBytes) {
+        this.maxCatchUpBytes = maxCatchUpBytes;
         this.leaderThrottle = leaderThrottle;
         this.followerThrottle = followerThrottle;
         this.brokerId = brokerId;
@@ -69,6 +76,25 @@ public final class ShardContext {
 
     public CatchUpThrottle getFollowerThrottle() {
         return followerThrottle;
+    }
+
+    /** Runs {@code action}, inline if possible, once {@code throttle} has no deficit or no longer applies. */
+    public void waitForThrottle(CatchUpThrottle throttle, BooleanSupplier applies, Runnable action) {
+        BooleanSupplier isWaiting = () -> {
+            if (applies.getAsBoolean() && !throttle.tryAcquire(image.overrides(), 0)) {
+                return true;
+            }
+            action.run();
+            return false;
+        };
+        if (isWaiting.getAsBoolean()) {
+            ticker.createTask(isWaiting).activate();
+        }
+    }
+
+    /** A follower with a larger backlog joins at the high watermark. */
+    public long getMaxCatchUpBytes() {
+        return maxCatchUpBytes;
     }
 
     /** See {@link Ticker}. */

@@ -8,6 +8,7 @@ import io.runflat.groups.model.GroupConfig;
 import io.runflat.kafka.config.KafkaServerConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
+import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.StorageConfig;
 import java.nio.file.Path;
@@ -126,7 +127,12 @@ public final class NodeConfig {
                 listeners.getInternalEndpoint(),
                 values.getValue(Settings.SHARD_COUNT),
                 Runtime.getRuntime().maxMemory());
-        return new BrokerNodeConfig(identity, voters, createGroupConfig(), createTopicDefaults());
+        return new BrokerNodeConfig(
+                identity,
+                voters,
+                createGroupConfig(),
+                createTopicDefaults(),
+                ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES);
     }
 
     public StorageConfig createStorageConfig(long volumeBytes) {

@@ -11,6 +11,7 @@ import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.status.BackfillProgress;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.storage.DataDirectory;
@@ -46,6 +47,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         collectPeerMetrics(scrape);
         config.getDirectories().forEach(path -> collectDirectoryMetrics(scrape, path));
         ClusterImage image = node.getLifecycle().getImage();
+        collectBackfillMetrics(scrape);
         scrape.addValue(Metric.METADATA_VERSION, image.version());
         scrape.addValue(Metric.GROUP_MEMORY_BYTES, node.getGroupCoordinators().getMemoryBytes());
         scrape.addFlag(
@@ -86,6 +88,17 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
             return ReplicaState.LEADER;
         }
         return partition.isr().contains(config.getNodeId()) ? ReplicaState.FOLLOWER : ReplicaState.OUT_OF_SYNC;
+    }
+
+    private void collectBackfillMetrics(Scrape scrape) {
+        BackfillProgress backfill = node.getBackfillProgress();
+        scrape.addValue(Metric.BACKFILL_REPLICAS, backfill.replicas().size());
+        scrape.addValue(Metric.BACKFILL_REMAINING_BYTES, backfill.getRemainingBytes());
+        scrape.addValue(Metric.BACKFILL_BYTES_PER_SECOND, backfill.bytesPerSecond());
+        Long remainingSeconds = backfill.estimateRemainingSeconds();
+        scrape.addValue(
+                Metric.BACKFILL_REMAINING_SECONDS,
+                remainingSeconds == null ? Double.POSITIVE_INFINITY : remainingSeconds);
     }
 
     private void collectRequestMetrics(Scrape scrape) {

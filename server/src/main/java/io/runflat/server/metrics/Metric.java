@@ -113,6 +113,10 @@ enum Metric {
             GAUGE,
             "Replicas that are assigned to the broker, as `leader`, `follower` in the ISR, or `out_of_sync`.",
             "state"),
+    BACKFILL_REPLICAS(BROKER, GAUGE, "Replicas that copy older records from their peers, in a rebuild or a move."),
+    BACKFILL_REMAINING_BYTES(BROKER, GAUGE, "What those replicas have yet to copy."),
+    BACKFILL_BYTES_PER_SECOND(BROKER, GAUGE, "How fast the remaining bytes fell in the last 30 s."),
+    BACKFILL_REMAINING_SECONDS(BROKER, GAUGE, "The time left at that rate. Infinite while nothing is copied."),
     TOPIC_SIZE_BYTES(BROKER, GAUGE, "Size of the broker's replicas of a topic.", "topic"),
     PARTITION_HIGH_WATERMARK(
             BROKER, GAUGE, "The offset after the last committed record. Reported by the leader.", "topic", "partition"),

@@ -6,6 +6,7 @@ import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.replication.Shards;
 import io.runflat.replication.shard.ReplicaManager;
+import io.runflat.replication.status.BackfillProgress;
 import io.runflat.storage.DataDirectory;
 import java.io.IOException;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class BrokerNode {
                 environment.shardLoops(),
                 directories,
                 directories.size() < environment.disks().size(),
+                config.maxCatchUpBytes(),
                 environment.transport(),
                 controllerChannel);
         groupCoordinators = GroupCoordinators.start(
@@ -76,6 +78,10 @@ public final class BrokerNode {
     /** Registers with the controller, retrying without limit. Completes when the broker is serving. */
     public CompletableFuture<Void> start() {
         return lifecycle.start(List.of(replicaManager));
+    }
+
+    public BackfillProgress getBackfillProgress() {
+        return replicaManager.getBackfillProgress();
     }
 
     /** Moves the leaderships to other brokers. Completes after clients have had time to receive leader hints. */

@@ -6,9 +6,13 @@ import io.runflat.groups.model.GroupConfig;
 import io.runflat.metadata.TopicDefaults;
 import java.util.SortedMap;
 
-/** {@code controllers} has the endpoint of every controller by node ID. */
+/**
+ * @param controllers the endpoint of every controller by node ID
+ * @param maxCatchUpBytes a follower with a larger backlog joins at the high watermark
+ */
 public record BrokerNodeConfig(
         BrokerIdentity identity,
         SortedMap<Integer, Endpoint> controllers,
         GroupConfig groups,
-        TopicDefaults topicDefaults) {}
+        TopicDefaults topicDefaults,
+        long maxCatchUpBytes) {}

@@ -30,7 +30,7 @@ public final class ConvergenceChecker {
         this.history = history;
     }
 
-    /** Every running broker must be registered, and every replica must be in the ISR. */
+    /** Every running broker must be registered, and every replica must be a complete ISR member. */
     public List<String> findMetadataProblems() {
         ClusterImage image = cluster.getCommittedImage();
         List<String> problems = new ArrayList<>();
@@ -46,6 +46,7 @@ public final class ConvergenceChecker {
             PartitionInfo info = Objects.requireNonNull(image.findPartition(partitionId));
             if (info.leader() == PartitionInfo.NO_BROKER
                     || info.isr().size() < info.replicas().size()
+                    || !info.incompleteReplicas().isEmpty()
                     || !info.targetReplicas().isEmpty()
                     || info.handoverTarget() != PartitionInfo.NO_BROKER) {
                 problems.add(partitionId + " is not fully replicated: " + info);

@@ -15,6 +15,9 @@ import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.PartitionLog;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Checks every replica whenever it changes, and reads what it commits, so that all replicas are compared. */
 public final class ReplicaChecker {
@@ -22,10 +25,12 @@ public final class ReplicaChecker {
 
     private final SimulatedCluster cluster;
     private final HistoryChecker history;
+    private final CopyChecker copyChecker;
 
     public ReplicaChecker(SimulatedCluster cluster, HistoryChecker history) {
         this.cluster = cluster;
         this.history = history;
+        this.copyChecker = new CopyChecker(cluster);
     }
 
     /** Called on the replica's event loop when it opens. */
@@ -40,30 +45,37 @@ public final class ReplicaChecker {
         if (info != null) {
             checkInSyncReplicas(image, partitionId, info);
             checkIntactReplicas(image, partitionId, info);
+            copyChecker.checkCopies(
+                    image, partitionId, info, history.getLog(partitionId).getEndOffset());
         }
     }
 
-    /** A recovery election may ignore k - 1 of the n admitted replicas, so at most n - k intact ones may lack data. */
+    /**
+     * A recovery election may ignore k - 1 of the n admitted slots, so in at most n - k of them may all admitted members
+     * be intact and behind.
+     */
     private void checkIntactReplicas(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
-        int admittedCount = 0;
-        int incompleteCount = 0;
+        Map<Integer, Boolean> isBehindBySlot = new HashMap<>();
         for (int brokerId : info.replicas()) {
             if (!info.getDirectoryId(brokerId).equals(DirectoryId.NONE)) {
-                admittedCount++;
-                incompleteCount += isIntactButIncomplete(cluster.getBroker(brokerId), image, partitionId, info) ? 1 : 0;
+                isBehindBySlot.merge(
+                        info.getSlot(brokerId),
+                        isIntactButBehind(cluster.getBroker(brokerId), image, partitionId, info),
+                        Boolean::logicalAnd);
             }
         }
+        int behindCount = Collections.frequency(isBehindBySlot.values(), true);
         checkPromise(
-                incompleteCount <= admittedCount - info.recoveryMinInsyncReplicas(),
-                "P6: %d replicas of %s count as intact, but the committed offset %d is not durable on them: %s",
-                incompleteCount,
+                behindCount <= isBehindBySlot.size() - info.recoveryMinInsyncReplicas(),
+                "P6: %d slots of %s count as intact, but the committed offset %d is not durable in them: %s",
+                behindCount,
                 partitionId,
                 history.getLog(partitionId).getEndOffset(),
                 info);
     }
 
     /** A damaged disk may keep its directory ID, so it is held to that ID only after its readmission. */
-    private boolean isIntactButIncomplete(
+    private boolean isIntactButBehind(
             SimulatedBroker broker, ClusterImage image, PartitionId partitionId, PartitionInfo info) {
         Shards shards = broker.findShards();
         for (SimulatedDisk disk : broker.getDisks()) {
@@ -83,7 +95,7 @@ public final class ReplicaChecker {
         return false;
     }
 
-    /** A regular election may pick any ISR member, so each one that has not restarted must hold all committed data. */
+    /** A regular election may pick any ISR member, so each one that has not restarted must have reached the committed offset. */
     private void checkInSyncReplicas(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
         long committedOffset = history.getLog(partitionId).getEndOffset();
         for (int brokerId : info.isr()) {
@@ -134,11 +146,20 @@ public final class ReplicaChecker {
             checkNoSuccessorExists();
             log.raiseEndOffset(partition.getHighWatermark());
             checkElectionPremises(partition.getId());
-            readOffset = Math.max(readOffset, partition.getLogStartOffset());
+            readOffset = Math.max(Math.max(readOffset, partition.getLogStartOffset()), findAbsentEndOffset());
             for (long previous = -1; readOffset > previous && readOffset < partition.getHighWatermark(); ) {
                 previous = readOffset;
                 readOffset = history.readAndCheck(broker, partition, readOffset, READ_SIZE);
             }
+        }
+
+        /** Backfilled data is left to the consumers too, since a read would change the order of the backfill. */
+        private long findAbsentEndOffset() {
+            return broker.getLogs(partition.getId()).stream()
+                    .flatMap(replicaLog -> replicaLog.getRanges().listAbsentRanges().stream())
+                    .mapToLong(absent -> absent.range().endOffset())
+                    .max()
+                    .orElse(0);
         }
 
         private void checkNoSuccessorExists() {

@@ -29,6 +29,8 @@ public enum FaultType {
     BIT_ROT,
     DISK_WIPE,
     DISK_ROLLBACK,
+    /** A power loss of all nodes, a wipe or an old disk, right after a step of a tail join, a swap or a release. */
+    JOIN_INTERRUPTION,
     TOPIC_RECREATION,
     LOG_TRIM,
     REASSIGNMENT,

@@ -219,8 +219,12 @@ public final class SimulatedBroker extends SimulatedMachine {
                 process.getAllocator(),
                 channelDecorator,
                 reason -> handleFailure(process, new IllegalStateException(reason)));
-        BrokerNodeConfig config =
-                new BrokerNodeConfig(identity, cluster.getControllerEndpoints(), GROUP_CONFIG, TopicDefaults.STANDARD);
+        BrokerNodeConfig config = new BrokerNodeConfig(
+                identity,
+                cluster.getControllerEndpoints(),
+                GROUP_CONFIG,
+                TopicDefaults.STANDARD,
+                cluster.getConfig().maxCatchUpBytes());
         handleCompletion(BrokerNode.open(config, environment), opened -> registerNode(opened, transport));
     }
 

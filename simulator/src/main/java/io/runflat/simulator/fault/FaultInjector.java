@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 
 /** Injects the run's fault types at random times. Faults overlap, and some follow each other within milliseconds. */
 public final class FaultInjector {
+    private static final int MEAN_STEPS_PER_INTERRUPTION = 6;
     private static final int MAX_BURST_GAP_MS = 300;
     private static final int MAX_FOLLOW_UP_DELAY_NANOS = 50_000_000;
 
@@ -27,6 +28,9 @@ public final class FaultInjector {
     private final StorageFaults storageFaults;
     private final DataLossFaults dataLossFaults;
     private final SingleFaults singleFaults;
+    /** Each one interrupts a later step. */
+    private int pendingInterruptionCount;
+
     private ClusterImage previousImage = ClusterImage.EMPTY;
     private boolean active;
 
@@ -55,7 +59,38 @@ public final class FaultInjector {
         if (random.nextBoolean()) {
             storageFaults.varyDiskSpeeds();
         }
+        if (cluster.getConfig().faultTypes().contains(FaultType.JOIN_INTERRUPTION)) {
+            JoinStepWatcher watcher = new JoinStepWatcher(cluster, this::followJoinStep);
+            watcher.pollState();
+            timer.runAtEndOfFaults(watcher::stopPolling);
+        }
         scheduleNextFault();
+    }
+
+    /** Lets most steps pass, so that the later ones are reached too. */
+    private void followJoinStep() {
+        if (!active || pendingInterruptionCount == 0 || random.nextInt(MEAN_STEPS_PER_INTERRUPTION) != 0) {
+            return;
+        }
+        pendingInterruptionCount--;
+        CodeProbes.recordHit("fault.join_step_interrupted");
+        switch (random.nextInt(3)) {
+            case 0 -> dataLossFaults.wipeDisks();
+            case 1 -> dataLossFaults.restoreOldDisk();
+            default -> {}
+        }
+        if (random.nextBoolean()) {
+            processFaults.cutAllPower();
+        } else {
+            processFaults.crashBroker();
+        }
+    }
+
+    /** A crash makes a replica fall behind, and gives it a substitute. */
+    private void prepareJoinInterruption() {
+        pendingInterruptionCount++;
+        dataLossFaults.copyDisk();
+        processFaults.crashBroker();
     }
 
     /** The window after an election or an ISR change is short, and a fault at a random time would rarely hit it. */
@@ -126,6 +161,7 @@ public final class FaultInjector {
             case BIT_ROT -> dataLossFaults.corruptFile();
             case DISK_WIPE -> dataLossFaults.wipeDisks();
             case DISK_ROLLBACK -> dataLossFaults.restoreOldDisk();
+            case JOIN_INTERRUPTION -> prepareJoinInterruption();
             case TOPIC_RECREATION -> admin.deleteTopic();
             case LOG_TRIM -> admin.trimLog();
             case REASSIGNMENT -> admin.reassignPartition();

@@ -62,6 +62,11 @@ final class ProcessFaults {
         }
     }
 
+    void cutAllPower() {
+        cluster.getMachines()
+                .forEach(machine -> machine.terminateProcess(Termination.POWER_LOSS, timer.drawDurationMs()));
+    }
+
     void pauseProcess() {
         SimulatedProcess process =
                 Randomness.pickElement(random, cluster.getMachines()).getProcess();

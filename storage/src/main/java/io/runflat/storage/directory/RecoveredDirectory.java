@@ -48,6 +48,7 @@ final class RecoveredDirectory implements DataDirectory {
     private final SegmentCopier segmentCopier;
     private volatile Identity identity;
     private volatile boolean started;
+    private volatile boolean spareSpace;
     private @Nullable CompletableFuture<Void> closed;
     private long lastRewriteMs;
 
@@ -244,7 +245,14 @@ final class RecoveredDirectory implements DataDirectory {
                 + monitor.getPinnedBytes()
                 + checkpointer.getLastSizeBytes()
                 + services.segmentFiles().getSharedFiles().getCopyReserveBytes();
-        context.status().recordSpaceCheck(context.fileSystem().getUsableBytes(context.path()) < requiredBytes);
+        long usableBytes = context.fileSystem().getUsableBytes(context.path());
+        context.status().recordSpaceCheck(usableBytes < requiredBytes);
+        spareSpace = usableBytes >= requiredBytes + reserveBytes;
+    }
+
+    @Override
+    public boolean hasSpareSpace() {
+        return spareSpace;
     }
 
     private CheckpointSummary createSummary(WalCursor replayStart, SharedFileRange sharedFiles) {

@@ -1,0 +1,54 @@
+package io.runflat.replication.leader;
+
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.PartitionLog;
+
+/**
+ * Decides when a follower skips to the high watermark instead of catching up. A skip lets it count for commits at once,
+ * and leaves it an absent range to backfill. It never passes the high watermark, because the follower would then count as
+ * a durable copy of records that it does not hold.
+ */
+final class TailJoinPolicy {
+    /** Bounds the time until a follower can be admitted, however many partitions share its catch-up session. */
+    private static final long CATCH_UP_TIMEOUT_MS = 1_000;
+
+    private TailJoinPolicy() {}
+
+    /** {@code nextOffset} is the follower's log end once it has processed all that was sent. */
+    static boolean shouldSkip(ReplicaState replica, ReplicaProgress follower, long nextOffset) {
+        if (!canSkip(replica, follower, nextOffset)) {
+            return false;
+        }
+        PartitionLog log = replica.getLog();
+        return hasTimedOut(replica.getShard(), follower)
+                || !replica.getInfo().shouldBackfill(follower.brokerId)
+                || hasAbsentRangeAbove(log, nextOffset)
+                || log.getRanges().estimateBytes(nextOffset, log.getCommittedOffset())
+                        > replica.getShard().getMaxCatchUpBytes();
+    }
+
+    /** The part of {@link #shouldSkip} that takes constant time. */
+    static boolean isSkipOverdue(ReplicaState replica, ReplicaProgress follower, long nextOffset) {
+        return hasTimedOut(replica.getShard(), follower) && canSkip(replica, follower, nextOffset);
+    }
+
+    /** Followers of the offsets topic build the groups' state from every record. */
+    private static boolean canSkip(ReplicaState replica, ReplicaProgress follower, long nextOffset) {
+        return nextOffset < replica.getLog().getCommittedOffset()
+                && !follower.isRequired()
+                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.SLOTS
+                && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME);
+    }
+
+    private static boolean hasTimedOut(ShardContext shard, ReplicaProgress follower) {
+        return shard.getTimeMs() - follower.catchUpStartMs > CATCH_UP_TIMEOUT_MS;
+    }
+
+    private static boolean hasAbsentRangeAbove(PartitionLog log, long offset) {
+        return !log.getRanges().isComplete()
+                && log.getRanges().listAbsentRanges().getLast().range().endOffset() > offset;
+    }
+}

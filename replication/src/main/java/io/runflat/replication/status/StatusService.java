@@ -1,0 +1,29 @@
+package io.runflat.replication.status;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.storage.DataDirectory;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import java.util.List;
+
+/** Answers each message, whatever its content, with the {@link BrokerStatus}. It reads only memory. */
+public record StatusService(Connection connection, List<DataDirectory> directories, BackfillTracker tracker)
+        implements ConnectionListener {
+    @Override
+    public void onMessage(ByteBuf request) {
+        if (!connection.isWritable()) {
+            connection.close();
+            return;
+        }
+        List<BrokerStatus.Directory> paths = directories.stream()
+                .map(directory -> new BrokerStatus.Directory(
+                        directory.getId(), directory.getPath().toAbsolutePath().toString()))
+                .toList();
+        ByteBuf response = connection.allocateMessage(0);
+        BrokerStatus.CODEC.encode(new BrokerStatus(paths, tracker.getProgress()), response);
+        connection.send(response);
+    }
+
+    @Override
+    public void onClosed(CloseCause cause) {}
+}
