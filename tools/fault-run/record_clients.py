@@ -5,6 +5,7 @@ import argparse
 import hashlib
 import itertools
 import json
+import math
 import multiprocessing
 import os
 import random
@@ -28,6 +29,9 @@ FAST_RETRIES = {**SHORT_TIMEOUTS, "request.timeout.ms": 3000, "retry.backoff.ms"
 CONTINUOUS_RETRIES = {**FAST_RETRIES, "retry.backoff.ms": 2, "retry.backoff.max.ms": 5, "reconnect.backoff.max.ms": 50,
                       "topic.metadata.refresh.fast.interval.ms": 5, "linger.ms": 0, "batch.num.messages": 3}
 DRAIN_TIMEOUT_S = 150
+# With 3 records per batch, the client cannot catch up on the slow link between outages, whatever the broker. Without a
+# limit its backlog reaches the delivery timeout. See journal/librdkafka-backlog.md.
+CONTINUOUS_MAX_BACKLOG_COUNT = 2000
 
 
 def build_value(record_id):
@@ -62,7 +66,7 @@ class Recorder:
         return Consumer({**self.config, "group.id": group_id, "enable.auto.commit": False, "check.crcs": True,
                          "auto.offset.reset": "error", **overrides})
 
-    def run_producer(self, producer_name, lifetime_s, rate, overrides):
+    def run_producer(self, producer_name, lifetime_s, rate, overrides, max_backlog_count):
         def record_error(error):
             if error.fatal():
                 self.record_event("fatal", producer_name, str(error))
@@ -81,6 +85,9 @@ class Recorder:
         try:
             for sequence in range(int(min(lifetime_s, self.options.end_at - start_time) * rate)):
                 time.sleep(max(0, start_time + sequence / rate - time.time()))
+                if len(producer) >= max_backlog_count:
+                    producer.poll(0)
+                    continue
                 record_id = f"{producer_name}:{sequence}"
                 partition = rng.choices(PARTITIONS, cum_weights=ZIPF_WEIGHTS)[0]
                 self.record_event("send", record_id, partition)
@@ -90,7 +97,7 @@ class Recorder:
         except (KafkaException, BufferError, SystemError) as error:
             self.record_event("fatal", producer_name, repr(error))
 
-    def run_producers(self, lifetime_s, interval_s, rate, overrides):
+    def run_producers(self, lifetime_s, interval_s, rate, overrides, max_backlog_count=math.inf):
         """Starts a producer every interval_s, also during outages, with at most 30 open."""
         threads = []
         for index in itertools.count():
@@ -98,7 +105,8 @@ class Recorder:
                 break
             threads = [thread for thread in threads if thread.is_alive()]
             if len(threads) < 30:
-                threads.append(threading.Thread(target=self.run_producer, args=(f"{self.name}-{index}", lifetime_s, rate, overrides)))
+                arguments = (f"{self.name}-{index}", lifetime_s, rate, overrides, max_backlog_count)
+                threads.append(threading.Thread(target=self.run_producer, args=arguments))
                 threads[-1].start()
             time.sleep(max(0, min(interval_s, self.options.end_at - time.time())))
         for thread in threads:
@@ -306,7 +314,7 @@ def main():
         ("default", whole_run_s, whole_run_s, 200, {}),
         ("fast", whole_run_s, whole_run_s, 300, {**FAST_RETRIES, "linger.ms": 0}),
         ("lz4", whole_run_s, whole_run_s, 100, {**FAST_RETRIES, "compression.type": "lz4", "linger.ms": 20}),
-        ("continuous", whole_run_s, whole_run_s, 200, CONTINUOUS_RETRIES),
+        ("continuous", whole_run_s, whole_run_s, 200, CONTINUOUS_RETRIES, CONTINUOUS_MAX_BACKLOG_COUNT),
         ("continuous-20s", 20, 5, 60, CONTINUOUS_RETRIES),
         ("15s", 15, 5, 80, {"reconnect.backoff.max.ms": 1000}),
         ("2s", 2, 1, 80, {**FAST_RETRIES, "linger.ms": 0}),

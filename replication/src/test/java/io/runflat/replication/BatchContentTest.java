@@ -102,6 +102,31 @@ class BatchContentTest {
         }
     }
 
+    @Test
+    void leaderWithAPartlyRebuiltLogKnowsOnlyTheBatchesThatItHolds() {
+        cluster.commitValues(new long[10_000]);
+        sendBatch(createBatch(0, 0));
+        TestBroker first = cluster.getBroker(1);
+        TestBroker third = cluster.getBroker(3);
+        first.execute(() -> first.getPartition().advanceLogStartOffset(1_000, 5_000, _ -> {}));
+        cluster.scheduler.runForMs(1_000);
+        third.crash();
+        third.fileSystem.wipeDisk();
+        third.start();
+        cluster.commitIsr(1, 2);
+        cluster.waitUntil(() -> third.getLog().getStartOffset() > 0);
+        cluster.isolate(3);
+        cluster.minInsyncReplicas = 1;
+        cluster.electLeader(3, List.of(3), 3);
+        long endOffset = third.getLog().getEndOffset();
+        assertThat(endOffset).isLessThan(10_000);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(sendBatch(createBatch(0, 0)).baseOffset).isEqualTo(endOffset);
+            assertThat(sendBatch(createBatch(1, 1)).baseOffset).isEqualTo(endOffset + 1);
+        }
+    }
+
     private void appendSequences(int batchCount) {
         for (int sequence = 0; sequence < batchCount; sequence++) {
             assertThat(sendBatch(createBatch(sequence, sequence)).baseOffset).isEqualTo(sequence);

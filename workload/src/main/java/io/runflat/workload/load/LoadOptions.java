@@ -115,8 +115,8 @@ public final class LoadOptions {
 
     @Option(
             names = "--non-idempotent",
-            description =
-                    "Pipeline five requests without idempotence or retries, so that no sequence number masks a reordering.")
+            description = "Pipeline five requests without idempotence, so that no sequence number masks a reordering."
+                    + " With faults that break connections, add --producer-property retries=0.")
     boolean isNonIdempotent;
 
     @Option(
@@ -340,10 +340,6 @@ public final class LoadOptions {
         defaults.put("max.request.size", (int) Math.max(Units.MIB, recordSize + 1024));
         defaults.put("compression.type", compression);
         defaults.put("enable.idempotence", !isNonIdempotent);
-        if (isNonIdempotent) {
-            // With several requests in flight, the client's own retries would reorder records.
-            defaults.put("retries", 0);
-        }
         return defaults;
     }
 
