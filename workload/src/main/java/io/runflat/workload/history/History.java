@@ -7,6 +7,7 @@ import static io.runflat.workload.history.ViolationKind.OFFSET_CONFLICT;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -20,13 +21,17 @@ import org.jspecify.annotations.Nullable;
 public final class History {
     public static final int MAX_PRODUCER_COUNT = OffsetTable.MAX_PRODUCER_COUNT;
 
-    /** @param hasRetention whether the brokers may delete old records of the topic during the run */
+    /**
+     * @param payload null in a history from a release that had only random payloads
+     * @param hasRetention whether the brokers may delete old records of the topic during the run
+     */
     public record Settings(
             long runId,
             String topic,
             int partitionCount,
             int producerCount,
             int recordSize,
+            @Nullable PayloadKind payload,
             boolean isIdempotent,
             boolean hasRetention,
             List<String> groupIds) {}
@@ -48,7 +53,10 @@ public final class History {
     public History(Settings settings) {
         int partitionCount = settings.partitionCount();
         this.settings = settings;
-        this.format = new RecordFormat(settings.runId(), settings.recordSize());
+        this.format = new RecordFormat(
+                settings.runId(),
+                settings.recordSize(),
+                Objects.requireNonNullElse(settings.payload(), PayloadKind.random));
         this.sentCounts = Stream.generate(() -> new AtomicLongArray(partitionCount))
                 .limit(settings.producerCount())
                 .toList();

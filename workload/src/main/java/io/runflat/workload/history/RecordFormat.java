@@ -2,13 +2,13 @@ package io.runflat.workload.history;
 
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * Records that a reader can verify byte for byte without a copy of what was sent.
  *
  * <p>A value is a header (checksum, sequence, intended send time, producer index) and a payload. The checksum also
- * covers the run ID, the partition and the key, and selects the payload from a pool that the run ID generates. The
- * payload is hexadecimal text, so it compresses to about half.
+ * covers the run ID, the partition and the key, and selects the payload from a pool that the run ID generates.
  */
 public final class RecordFormat {
     public static final int KEY_SIZE = Long.BYTES;
@@ -17,21 +17,45 @@ public final class RecordFormat {
     private static final int SEQUENCE_INDEX = 8;
     private static final int SEND_TIME_INDEX = 16;
     private static final int PRODUCER_INDEX = 24;
-    private static final int PAYLOAD_START_COUNT = 1 << 22;
+    private static final int RANDOM_START_COUNT = 1 << 22;
+
+    /** Far above a compressor's window, so that few payloads repeat within one. */
+    private static final int TELEMETRY_POOL_BYTES = 32 << 20;
 
     private final long runId;
     private final int recordSize;
     private final ByteBuffer pool;
+    private final int payloadCount;
+    private final int payloadStride;
 
-    RecordFormat(long runId, int recordSize) {
+    RecordFormat(long runId, int recordSize, PayloadKind kind) {
         this.runId = runId;
         this.recordSize = recordSize;
-        byte[] bytes = new byte[PAYLOAD_START_COUNT + recordSize];
-        new SplittableRandom(runId).nextBytes(bytes);
+        this.payloadStride = kind == PayloadKind.random ? 1 : recordSize - HEADER_SIZE;
+        this.payloadCount = kind == PayloadKind.random
+                ? RANDOM_START_COUNT
+                : Integer.highestOneBit(Math.max(1, TELEMETRY_POOL_BYTES / recordSize));
+        this.pool = ByteBuffer.allocate(payloadCount * payloadStride + recordSize);
+        SplittableRandom random = new SplittableRandom(runId);
+        TelemetryPayloads telemetry = new TelemetryPayloads(random);
+        switch (kind) {
+            case random -> fillWithHexadecimalText(pool.array(), random);
+            case json -> fillPayloads(telemetry::writeJson);
+            case binary -> fillPayloads(telemetry::writeBinary);
+        }
+    }
+
+    private static void fillWithHexadecimalText(byte[] bytes, SplittableRandom random) {
+        random.nextBytes(bytes);
         for (int index = 0; index < bytes.length; index++) {
             bytes[index] = (byte) Character.forDigit(bytes[index] & 0xf, 16);
         }
-        this.pool = ByteBuffer.wrap(bytes);
+    }
+
+    private void fillPayloads(Consumer<ByteBuffer> writer) {
+        for (int index = 0; index < payloadCount; index++) {
+            writer.accept(pool.slice(index * payloadStride, payloadStride));
+        }
     }
 
     /** Fills {@code value}, which has the run's record size. The sequence counts per producer and partition. */
@@ -82,7 +106,7 @@ public final class RecordFormat {
         return mixBits(checksum + getSendTimeNs(value));
     }
 
-    private static int getPayloadStart(long checksum) {
-        return (int) (checksum & (PAYLOAD_START_COUNT - 1));
+    private int getPayloadStart(long checksum) {
+        return (int) (checksum & (payloadCount - 1)) * payloadStride;
     }
 }

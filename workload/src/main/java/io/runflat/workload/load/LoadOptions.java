@@ -8,6 +8,7 @@ import io.runflat.local.Units;
 import io.runflat.local.Units.DurationConverter;
 import io.runflat.local.Units.SizeConverter;
 import io.runflat.workload.history.History;
+import io.runflat.workload.history.PayloadKind;
 import io.runflat.workload.history.RecordFormat;
 import io.runflat.workload.report.RunReport;
 import java.nio.file.Path;
@@ -63,6 +64,12 @@ public final class LoadOptions {
             converter = SizeConverter.class,
             description = "Bytes per value (default: ${DEFAULT-VALUE}).")
     long recordSize = 1000;
+
+    @Option(
+            names = "--payload",
+            paramLabel = "KIND",
+            description = "random: hexadecimal text. json, binary: vehicle telemetry. Default: ${DEFAULT-VALUE}.")
+    PayloadKind payload = PayloadKind.random;
 
     @Option(names = "--keys", paramLabel = "N", description = "Distinct keys (default: ${DEFAULT-VALUE}).")
     int keyCount = 300_000;
@@ -315,6 +322,7 @@ public final class LoadOptions {
                 getShardPartitionCount(),
                 producerCount,
                 (int) recordSize,
+                payload,
                 !isNonIdempotent,
                 topicProperties.keySet().stream().anyMatch(key -> key.startsWith("retention.")),
                 IntStream.range(0, groupCount)

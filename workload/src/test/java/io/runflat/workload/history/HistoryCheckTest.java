@@ -292,8 +292,8 @@ class HistoryCheckTest {
     }
 
     private static History createHistory(boolean isIdempotent, boolean hasRetention) {
-        return new History(
-                new History.Settings(7, "topic", 2, 2, RECORD_SIZE, isIdempotent, hasRetention, List.of("group")));
+        return new History(new History.Settings(
+                7, "topic", 2, 2, RECORD_SIZE, PayloadKind.random, isIdempotent, hasRetention, List.of("group")));
     }
 
     private ByteBuffer sendRecord(int producer) {
