@@ -236,10 +236,10 @@ public record PartitionInfo(
         return writableCount < minInsyncReplicas;
     }
 
-    /** A replica that is writable but not healthy may join the ISR only if too few members are in as good a condition. */
+    /** A replica that is not healthy may join the ISR only if too few members are in as good a condition. That includes a full disk, which can still store the epoch marker that a leader needs to serve its end offset. */
     public boolean canAdmit(BrokerInfo broker, DirectoryId directoryId, IntFunction<@Nullable BrokerInfo> findBroker) {
         ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, directoryId);
-        if (condition == ReplicaCondition.HEALTHY || !condition.isBetterThan(ReplicaCondition.FULL)) {
+        if (condition == ReplicaCondition.HEALTHY || !condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
             return condition == ReplicaCondition.HEALTHY;
         }
         int memberCount = 0;

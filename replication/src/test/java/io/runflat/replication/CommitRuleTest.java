@@ -29,6 +29,24 @@ class CommitRuleTest {
     }
 
     @Test
+    void followerOnAFullDiskTakesTheUncommittedBatchesBeforeTheMarker() {
+        cluster.commitValues(1);
+        for (TestBroker broker : List.of(cluster.getBroker(2), cluster.getBroker(3))) {
+            broker.fileSystem.setCapacityBytes(broker.fileSystem.getUsedBytes() + 16_384);
+            cluster.waitUntil(() -> broker.directory.getHealth() == DirectoryHealth.FULL);
+        }
+        cluster.getBroker(1).append(2);
+        cluster.scheduler.runForMs(50);
+        assertThat(cluster.getBroker(1).getLog().getEndOffset()).isEqualTo(2);
+        assertThat(cluster.getBroker(2).getLog().getEndOffset()).isEqualTo(1);
+
+        cluster.electLeader(1, List.of(1, 2));
+
+        cluster.waitUntil(() -> cluster.getBroker(1).getPartition().isMarkerCommitted());
+        assertThat(cluster.getBroker(1).getPartition().getHighWatermark()).isEqualTo(2);
+    }
+
+    @Test
     void hidesRecordThatIsDurableOnOnlyOneDisk() {
         cluster.getBroker(2).setDiskStalled(true);
         cluster.getBroker(3).setDiskStalled(true);

@@ -103,7 +103,8 @@ public final class Follower {
         }
         // Also before the batches, since it decides whether the first of them may use the reserve.
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
-        boolean appendedAll = length == 0 || (intake.shouldFollow() && appendBatches(batches, index, index + length));
+        boolean appendedAll =
+                length == 0 || (intake.shouldFollow() && appendBatches(batches, index, index + length, highWatermark));
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
         if (!appendedAll) {
             CodeProbes.recordHit("replication.follower_suspended");
@@ -114,7 +115,7 @@ public final class Follower {
         }
     }
 
-    private boolean appendBatches(ByteBuf batches, int startIndex, int endIndex) {
+    private boolean appendBatches(ByteBuf batches, int startIndex, int endIndex, long highWatermark) {
         int index = startIndex;
         while (index < endIndex) {
             if (!RecordBatches.isValid(batches, index, endIndex)) {
@@ -122,7 +123,7 @@ public final class Follower {
                         "Leader of " + replica + " sent an invalid batch after " + log.getEndPosition());
             }
             int size = RecordBatches.getSize(batches, index);
-            if (!intake.admitBatch(size)) {
+            if (!intake.admitBatch(size, log.getEndOffset() < highWatermark)) {
                 return false;
             }
             // After the admission, because a closed log has ignored the marker.

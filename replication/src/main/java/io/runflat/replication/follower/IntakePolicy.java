@@ -27,7 +27,7 @@ final class IntakePolicy {
 
     /**
      * Outside the ISR, an unhealthy directory gets no writes, so that it frees its memory and recovers, unless the
-     * partition cannot take writes without it.
+     * partition cannot take writes or commit its epoch marker without it.
      */
     boolean shouldFollow() {
         if (inIsr) {
@@ -35,13 +35,20 @@ final class IntakePolicy {
         }
         DirectoryHealth health = replica.getDirectory().getHealth();
         return health == DirectoryHealth.HEALTHY
+                || (health == DirectoryHealth.FULL && isBlockingCommit())
                 || (health == DirectoryHealth.DEGRADED
                         && replica.getInfo().lacksWritableReplicas(replica.getShard()::findBroker));
     }
 
-    /** Returns whether the batch may be appended, and remembers a refusal. */
-    boolean admitBatch(int batchBytes) {
-        if (hasCapacity(batchBytes)) {
+    /**
+     * Returns whether the batch may be appended, and remembers a refusal. A full disk takes the uncommitted batches of earlier
+     * epochs, since the leader's marker cannot commit before them.
+     */
+    boolean admitBatch(int batchBytes, boolean isCommitted) {
+        boolean blocksMarker = !isCommitted
+                && replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                && replica.getLog().getEndEpoch() < replica.getInfo().leaderEpoch();
+        if (hasCapacity(batchBytes) || (blocksMarker && replica.getStore().hasMemoryCapacity(batchBytes))) {
             return true;
         }
         refusedBatchBytes = batchBytes;
@@ -54,12 +61,14 @@ final class IntakePolicy {
 
     /**
      * Returns whether a subscription is useful. Uncommitted data may be what fills the memory, and only the leader's high
-     * watermark can release it. An ISR member subscribes even on a full disk until it has refused a batch, since the epoch
-     * marker needs no capacity.
+     * watermark can release it. A follower that a commit needs subscribes even on a full disk until it has refused a
+     * batch, since the epoch marker needs no capacity.
      */
     boolean canMakeProgress() {
         return shouldFollow()
-                && (hasCapacity(refusedBatchBytes) || hasUncommittedData() || (inIsr && refusedBatchBytes == 0));
+                && (hasCapacity(refusedBatchBytes)
+                        || hasUncommittedData()
+                        || ((inIsr || isBlockingCommit()) && refusedBatchBytes == 0));
     }
 
     private boolean hasCapacity(int batchBytes) {
