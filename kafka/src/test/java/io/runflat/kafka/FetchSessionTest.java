@@ -58,6 +58,20 @@ class FetchSessionTest {
     }
 
     @Test
+    void refusesAnIdlePartitionWhoseLeaderHasLostItsLease() {
+        sendInSession(createFullFetch());
+        assertThat(listPartitions(sendInSession(createFetch(topic)))).isEmpty();
+
+        broker.leaseHeld = false;
+        broker.getPartition(topic, 7).leadershipConfirmed = false;
+
+        assertThat(listPartitions(sendInSession(createFetch(topic)))).singleElement().satisfies(partition -> {
+            assertThat(partition.partitionIndex()).isEqualTo(7);
+            assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        });
+    }
+
+    @Test
     void doesNotReadIdlePartitionsOfASessionlessClient() {
         client.callApi(createFullFetch(), 11, FetchResponseData.class);
         int initialAccessCount = countAccesses();

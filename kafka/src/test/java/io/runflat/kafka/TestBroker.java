@@ -66,6 +66,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     Function<ControllerRequest<?>, Object> adminResponder = _ -> null;
 
     boolean controllerAvailable = true;
+    boolean leaseHeld = true;
 
     private final List<FakeShard> shards =
             IntStream.range(0, 3).mapToObj(FakeShard::new).toList();
@@ -181,6 +182,11 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     @Override
     public List<? extends Shard> getShards() {
         return shards;
+    }
+
+    @Override
+    public boolean hasLease() {
+        return leaseHeld;
     }
 
     @Override

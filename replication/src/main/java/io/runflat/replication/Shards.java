@@ -16,6 +16,11 @@ public interface Shards {
         return false;
     }
 
+    /** Returns whether the broker holds a lease from the controller. Without one, it may miss any change of a leader. */
+    default boolean hasLease() {
+        return true;
+    }
+
     default Shard getShard(PartitionId partitionId) {
         List<? extends Shard> shards = getShards();
         return shards.get(partitionId.getShardIndex(shards.size()));

@@ -1,5 +1,6 @@
 package io.runflat.kafka.fetch;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.MemoryBudget;
@@ -36,6 +37,7 @@ final class FetchSession {
 
     private record Key(TopicReference topic, int index) {}
 
+    private final Shards shards;
     private final MemoryBudget memory;
     private final List<ShardReader> readers;
     private final RackRouter rackRouter;
@@ -55,6 +57,7 @@ final class FetchSession {
     private int firstShardIndex;
 
     FetchSession(Shards shards, Workers workers, MemoryBudget memory, String listenerName) {
+        this.shards = shards;
         this.memory = memory;
         this.rackRouter = new RackRouter(listenerName);
         this.readers = shards.getShards().stream()
@@ -91,7 +94,7 @@ final class FetchSession {
         for (ForgottenTopic topic : data.forgottenTopicsData()) {
             requestedCount += 1 + topic.partitions().size();
         }
-        return Math.max(requestedCount, incremental ? visitedPartitions.size() : partitions.size());
+        return Math.max(requestedCount, incremental && shards.hasLease() ? visitedPartitions.size() : partitions.size());
     }
 
     Permissions getPermissions() {
@@ -109,7 +112,13 @@ final class FetchSession {
 
     /** Updates the partitions and submits those that need a read. An incremental request skips the idle ones. */
     void applyRequest(FetchRequestData data, boolean incremental, ClusterImage image, Permissions latestPermissions) {
-        boolean permissionsChanged = !latestPermissions.equals(permissions);
+        boolean hasLease = shards.hasLease();
+        if (!hasLease) {
+            // No listener reports that a replica was replaced unnoticed, so a caught-up client would wait here forever.
+            CodeProbes.recordHit("kafka.fetch_without_lease");
+            partitions.values().forEach(SessionPartition::requireRead);
+        }
+        boolean includesIdle = !hasLease || !latestPermissions.equals(permissions);
         permissions = latestPermissions;
         requestNumber++;
         rackRouter.setClientRack(data.rackId());
@@ -129,8 +138,8 @@ final class FetchSession {
         if (incremental) {
             removeForgottenPartitions(data);
             resubmitPartitions(
-                    permissionsChanged ? List.copyOf(partitions.values()) : previouslyVisited,
-                    permissionsChanged,
+                    includesIdle ? List.copyOf(partitions.values()) : previouslyVisited,
+                    includesIdle,
                     image);
         } else if (requestedCount < partitions.size()) {
             List<SessionPartition> omitted = partitions.values().stream()

@@ -121,6 +121,11 @@ final class SessionPartition {
         logStartOffset = newLogStartOffset;
     }
 
+    /** Makes the partition count as not idle until its next read. */
+    void requireRead() {
+        verified = false;
+    }
+
     /** Makes the next request read the partition again, and withholds offsets that may be stale. */
     void markUnverified() {
         verified = false;

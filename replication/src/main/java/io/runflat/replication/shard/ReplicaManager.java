@@ -108,6 +108,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
         return isolated;
     }
 
+    @Override
+    public boolean hasLease() {
+        return contexts.getFirst().hasLease();
+    }
+
     /** Ends every read lease permanently. Thread-safe. */
     public void stopReads() {
         shards.forEach(ReplicaShard::stopReads);
