@@ -89,3 +89,62 @@ All of them stopped progress; none lost or changed a record.
 - Readers polled after `PENDING` instead of using the replica's listener, so with many readers a window was evicted
   before each poll. They now retry from the listener, as the interface asks.
 - Recovery could be declared while a graceful restart was still in progress. It now also waits for that.
+
+## The Kafka front end and groups in the simulator
+
+### Problem
+
+50,000 seeds passed on a release that acknowledged records it never stored, reordered a producer at a handover, and kept clients on a
+broker that was cut off from the controllers. The simulated clients called `Partition.append`, closed their connection at any error and
+refreshed their metadata at every step. No stock client does that, and each of the three faults depends on what they do instead.
+
+### Decisions
+
+- **`EmbeddedChannel` over the existing simulated connections**, not a second network model. Partitions, resets, half-open connections
+  and power loss then apply to clients as they are. The channel reports its closure in a later task, as a socket does, and has a
+  sequential ID, because Netty's random IDs would decide the closing order of a channel group.
+- **One producer with a policy per client.** The facts come from the sources of franz-go (`sink.go`, `producer.go`, `metadata.go`), Sarama
+  (`async_producer.go`), librdkafka (`rdkafka_request.c`, `rdkafka_broker.c`) and the Java `Sender`. The Java accumulator's queue order and
+  each client's choice of a metadata broker are from memory; the former agrees with the reversal seen on real processes.
+- **Scenarios instead of weaker checks.** After a crash, the Java client without idempotence reverses its own batches, and no broker can
+  prevent it. So the order of retries is checked in runs with one planned handover or disk stall at a time, and the 5 s bound in runs whose
+  only fault is the cut. The other runs check the order of the batches that were sent once on one connection.
+- **No topic ID in the history of a batch.** Produce below version 13 goes by name, so a retry can land in a recreated topic. An
+  acknowledgment must fit one of the topics that have had the name.
+- **Two direct calls remain.** The replica reader reads any follower, and the log trim needs the leader epoch that acknowledged it.
+- **Probes are required by frequency.** Any change moves the schedules, so a probe that one seed in 100 reaches would fail the build at
+  random. 100 seeds must reach those that at least a tenth of the seeds reach, and 10,000 those that at least one in 300 does.
+
+### On the released code
+
+The simulator of this change, applied to fe0454a, with `--count 100 --scenario NAME`:
+
+| Scenario | Failed seeds | First seeds | Message |
+|---|---|---|---|
+| `SEQUENCE_RESTARTS` | 89 | 1, 2, 3 | 70 acknowledged by `DUPLICATE_SEQUENCE_NUMBER` but not committed; 19 acknowledged at another batch's offset |
+| `HANDOVERS` | 45 | 1, 3, 5 | A batch is reordered; always that of a Java producer without idempotence |
+| `CONTROLLER_ISOLATION` | 70 | 2, 5, 7 | No success for 5 s: 69 producers of all four clients, 1 consumer |
+| `TIME_RETENTION` | 59 | 4, 5, 8 | The log start passed a record younger than `retention.ms` |
+
+The 19 were not in the report of the fault: a restarted batch with the sequence and count of one of the last five got that one's offset.
+These runs precede the ApiVersions request, racks and the tail-only consumer, so the seeds have other schedules now.
+
+The cost is small. 100 seeds took 15 s on 4 threads before and 17 s after, on a busy machine, with 10.2 and 9.2 million events. A profile
+is flat: no method has more than 5%.
+
+### Product bug found
+
+**A consumer that was caught up never left a deposed leader.** A fetch session does not read an idle partition until the replica's
+listener runs, and nothing runs it when a lease expires. The consumer got empty successes for as long as the broker was cut off. A check
+that the reported high watermark is not stale showed it first (8 of about 600 seeds). The 5 s bound had missed it, because it counted an empty
+response as a success, and because consumers that also sent ListOffsets were redirected by that. With both corrected, 34 of 80 seeds of
+`CONTROLLER_ISOLATION` failed, after the producers' side was already fixed. Now a session reads all its partitions while the broker has no
+lease from the controller: 0 of 100. A timer that notifies the listeners would also work, but costs a timer per shard for the same reads.
+
+### Checks and models that were wrong
+
+- `min.insync.replicas` copies were required at the first read of a batch. Listeners run after a delay, so the setting could rise between
+  the commit and the read (1 of 400 seeds). The check now needs the same partition state before and after the commit.
+- The order of retries was also required of a burst that met a stopping broker's closed socket (1 of 500 `HANDOVERS` seeds). The broker
+  cannot answer those, and the Java client reverses them. Batches whose connection closes within 25 ms of their sending are exempt.
+- franz-go was modelled as never refreshing its metadata after a disconnect. It does, from its backoff, at most every 5 s.

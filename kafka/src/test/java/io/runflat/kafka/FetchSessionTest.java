@@ -65,10 +65,12 @@ class FetchSessionTest {
         broker.leaseHeld = false;
         broker.getPartition(topic, 7).leadershipConfirmed = false;
 
-        assertThat(listPartitions(sendInSession(createFetch(topic)))).singleElement().satisfies(partition -> {
-            assertThat(partition.partitionIndex()).isEqualTo(7);
-            assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
-        });
+        assertThat(listPartitions(sendInSession(createFetch(topic))))
+                .singleElement()
+                .satisfies(partition -> {
+                    assertThat(partition.partitionIndex()).isEqualTo(7);
+                    assertThat(partition.errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+                });
     }
 
     @Test

@@ -37,6 +37,11 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--scenario", description = "One of ${COMPLETION-CANDIDATES} (default: drawn from each seed).")
     private @Nullable Scenario scenario;
 
+    @Option(
+            names = "--check-probes",
+            description = "Also fail if the seeds miss a rare branch that so many must reach.")
+    private boolean checkingProbes;
+
     @Option(names = "--trace", description = "Print the log of all nodes, clients and faults. Needs --count 1.")
     private boolean tracing;
 
@@ -69,6 +74,9 @@ public final class SimulatorCommand implements Callable<Integer> {
             }
         }
         CodeProbes.getCounts().forEach((name, count) -> output.printf("%,14d  %s%n", count, name));
+        List<String> missedProbes =
+                checkingProbes ? RequiredProbes.findMissedProbes(seedCount, CodeProbes.getCounts()) : List.of();
+        missedProbes.forEach(name -> output.printf("No seed reached %s%n", name));
         output.printf(
                 "%,d seeds, %,d failed, in %,d s: %,d simulated s, %,d events, %,d acknowledged batches%n",
                 seedCount,
@@ -77,7 +85,7 @@ public final class SimulatorCommand implements Callable<Integer> {
                 totals.simulatedMs / 1_000,
                 totals.eventCount,
                 totals.acknowledgmentCount);
-        return totals.failureCount == 0 ? 0 : 1;
+        return totals.failureCount == 0 && missedProbes.isEmpty() ? 0 : 1;
     }
 
     private void printFailure(Result result, PrintWriter output) {

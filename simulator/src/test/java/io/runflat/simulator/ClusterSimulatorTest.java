@@ -2,9 +2,11 @@ package io.runflat.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.simulator.ClusterSimulator.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +16,7 @@ class ClusterSimulatorTest {
     private static final int SEED_COUNT = 100;
 
     @Test
-    void fixedSeedsKeepAllPromises() {
+    void fixedSeedsKeepAllPromisesAndReachTheRareBranches() {
         List<Result> results = LongStream.rangeClosed(1, SEED_COUNT)
                 .parallel()
                 .mapToObj(seed -> ClusterSimulator.runSeed(seed, null, null))
@@ -22,6 +24,19 @@ class ClusterSimulatorTest {
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
         assertThat(results).allMatch(result -> result.acknowledgmentCount() > 0);
+        assertThat(RequiredProbes.findMissedProbes(SEED_COUNT, CodeProbes.getCounts()))
+                .as("probes of required-probes.txt that no seed reached")
+                .isEmpty();
+    }
+
+    @Test
+    void moreSeedsMustReachMoreProbes() {
+        List<String> missedByFew = RequiredProbes.findMissedProbes(SEED_COUNT, Map.of());
+
+        assertThat(missedByFew).isNotEmpty();
+        assertThat(RequiredProbes.findMissedProbes(50_000, Map.of()))
+                .containsAll(missedByFew)
+                .hasSizeGreaterThan(missedByFew.size());
     }
 
     @ParameterizedTest

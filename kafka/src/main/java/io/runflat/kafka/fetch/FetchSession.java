@@ -94,7 +94,8 @@ final class FetchSession {
         for (ForgottenTopic topic : data.forgottenTopicsData()) {
             requestedCount += 1 + topic.partitions().size();
         }
-        return Math.max(requestedCount, incremental && shards.hasLease() ? visitedPartitions.size() : partitions.size());
+        return Math.max(
+                requestedCount, incremental && shards.hasLease() ? visitedPartitions.size() : partitions.size());
     }
 
     Permissions getPermissions() {
@@ -138,9 +139,7 @@ final class FetchSession {
         if (incremental) {
             removeForgottenPartitions(data);
             resubmitPartitions(
-                    includesIdle ? List.copyOf(partitions.values()) : previouslyVisited,
-                    includesIdle,
-                    image);
+                    includesIdle ? List.copyOf(partitions.values()) : previouslyVisited, includesIdle, image);
         } else if (requestedCount < partitions.size()) {
             List<SessionPartition> omitted = partitions.values().stream()
                     .filter(partition -> partition.getRequestNumber() != requestNumber)

@@ -19,12 +19,12 @@ final class OrderChecker {
 
     /**
      * Idempotent producers always keep their order. Others keep it among the batches that they sent once and on the same
-     * connection, and among all batches if {@code retriesKeepOrder}.
+     * connection, and, if {@code retriesKeepOrder}, among all that were not sent into a closing connection.
      */
     static void checkOrder(List<ProducedBatch> batches, boolean retriesKeepOrder) {
         Map<Scope, Position> previousPositions = new HashMap<>();
         for (ProducedBatch batch : batches) {
-            boolean totalOrder = retriesKeepOrder || batch.stream.isIdempotent();
+            boolean totalOrder = batch.stream.isIdempotent() || (retriesKeepOrder && !batch.sentIntoClosingConnection);
             if (!totalOrder && batch.attemptCount > 1) {
                 continue;
             }

@@ -29,6 +29,8 @@ public final class ProducedBatch {
     long lastConnectionId;
     int attemptCount;
 
+    boolean sentIntoClosingConnection;
+
     /** The attempts whose error says that they were not appended. */
     int refusalCount;
 
@@ -51,6 +53,11 @@ public final class ProducedBatch {
     public void recordAttempt(long connectionId) {
         lastConnectionId = connectionId;
         attemptCount++;
+    }
+
+    /** The broker closed the connection before it could have answered, so it had no say in the order of the retry. */
+    public void markSentIntoClosingConnection() {
+        sentIntoClosingConnection = true;
     }
 
     public int getAttemptCount() {

@@ -102,11 +102,6 @@ public enum ClientPolicy {
         };
     }
 
-    /** franz-go retries on the same broker, and refreshes only if it cannot connect. */
-    public boolean refreshesMetadataAfterDisconnect() {
-        return this != FRANZ_GO;
-    }
-
     /** Such a client asks a broker to which it is connected for metadata, so it can depend on that broker alone. */
     boolean prefersOpenConnection() {
         return this == JAVA || this == LIBRDKAFKA;

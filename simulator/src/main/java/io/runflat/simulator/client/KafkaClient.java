@@ -83,7 +83,6 @@ public final class KafkaClient {
         knownBrokerIds = brokerIds;
     }
 
-    /** {@code listener} runs after each disconnect that makes this kind of client refresh its metadata. */
     void setDisconnectListener(Runnable listener) {
         disconnectListener = listener;
     }
@@ -106,8 +105,6 @@ public final class KafkaClient {
         if (!connection.isEstablished()) {
             knownBrokerIds = bootstrapBrokerIds;
         }
-        if (!connection.isEstablished() || policy.refreshesMetadataAfterDisconnect()) {
-            disconnectListener.run();
-        }
+        disconnectListener.run();
     }
 }

@@ -13,7 +13,7 @@ public enum Scenario {
     /** Like {@link #MIXED}, with a short {@code retention.ms}, arbitrary timestamps and one wrong clock. */
     TIME_RETENTION(2),
     /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
-    HANDOVERS(0),
+    HANDOVERS(2),
     /** One broker is cut off from the controllers only. No client waits for more than 5 s. */
     CONTROLLER_ISOLATION(1);
 

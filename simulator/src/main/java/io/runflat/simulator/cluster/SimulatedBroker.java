@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class SimulatedBroker extends SimulatedMachine {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedBroker.class);
     private static final int MAX_DOWNTIME_MS = 2_000;
+    private static final int MAX_DRAIN_PASS_COUNT = 100;
 
     /** Two partitions, and a snapshot after every few commits. */
     private static final GroupConfig GROUP_CONFIG = new GroupConfig(
@@ -92,6 +93,12 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     public void addNodeListener(NodeListener listener) {
         nodeListeners.add(listener);
+    }
+
+    /** Returns null in a run without racks. */
+    public @Nullable String findRack() {
+        int rackCount = cluster.getConfig().rackCount();
+        return rackCount == 0 ? null : "rack" + getNodeId() % rackCount;
     }
 
     public List<SimulatedDisk> getDisks() {
@@ -179,13 +186,22 @@ public final class SimulatedBroker extends SimulatedMachine {
             Objects.requireNonNull(clientListener).close();
             return stopping.close();
         });
-        for (Shard shard : stopping.getShards().getShards()) {
-            // Queued completions may still hold buffers.
-            stopped = stopped.thenRunAsync(() -> {}, shard.getLoop());
+        handleCompletion(stopped, _ -> exitAfterQueuedTasks(MAX_DRAIN_PASS_COUNT));
+    }
+
+    /** Tasks that are queued on shards and workers may still hold buffers, and may pass them to each other. */
+    private void exitAfterQueuedTasks(int remainingPassCount) {
+        CompletableFuture<Void> pass = CompletableFuture.completedFuture(null);
+        for (EventLoop loop : getLoops()) {
+            pass = pass.thenRunAsync(() -> {}, loop);
         }
-        handleCompletion(stopped, _ -> {
-            checkResourcesReleased();
-            terminateProcess(Termination.CRASH, shutdownDowntimeMs);
+        handleCompletion(pass, _ -> {
+            if (getProcess().getAllocatedBytes() != 0 && remainingPassCount > 1) {
+                exitAfterQueuedTasks(remainingPassCount - 1);
+            } else {
+                checkResourcesReleased();
+                terminateProcess(Termination.CRASH, shutdownDowntimeMs);
+            }
         });
     }
 
@@ -206,7 +222,7 @@ public final class SimulatedBroker extends SimulatedMachine {
         BrokerIdentity identity = new BrokerIdentity(
                 getNodeId(),
                 SimulatedCluster.CLUSTER_ID,
-                null,
+                findRack(),
                 Map.of(SimulatedListener.NAME, getEndpoint()),
                 getEndpoint(),
                 shardLoops.size());

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The shape, the load and the faults of one run. Leaving out a random subset of the faults reaches states that a run
  * with all of them would keep interrupting.
  *
+ * @param rackCount 0 if brokers and consumers have no racks
  * @param clientMemoryBytes each broker's budget for requests, and that for responses
  * @param retentionMs {@code retention.ms} of the workload's topics; -1 is unlimited
  * @param faultIntervalMs the mean time between two faults
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record SimulationConfig(
         Scenario scenario,
         int brokerCount,
+        int rackCount,
         int maxShardCount,
         int directoryCount,
         int topicCount,
@@ -57,6 +59,7 @@ public record SimulationConfig(
         return new SimulationConfig(
                 scenario,
                 random.nextInt(3, 6),
+                random.nextInt(3) == 0 ? 3 : 0,
                 random.nextInt(1, 4),
                 random.nextInt(1, 3),
                 topicCount,

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -31,24 +32,37 @@ public final class ConsumerClient extends SimulatedClient {
     final HistoryChecker history;
     final KafkaClient client;
     final TopicMetadata metadata;
+
+    /** Otherwise the consumer stays at the tail and sends nothing but Fetch, so that only Fetch can redirect it. */
+    final boolean seeking;
+
     private final List<ConsumerPartition> partitions;
     private final Map<Integer, BrokerSession> sessionsByBrokerId = new HashMap<>();
     private final int partitionMaxBytes;
+    private final String rack;
 
     public ConsumerClient(SimulatedCluster cluster, HistoryChecker history, String topicName, ClientPolicy policy) {
         super(cluster, FETCH_INTERVAL_MS);
         this.history = history;
         this.client = new KafkaClient(cluster, policy);
         this.metadata = new TopicMetadata(cluster, client, topicName, () -> {});
+        this.seeking = random.nextBoolean();
         this.partitions = IntStream.range(0, cluster.getConfig().partitionsPerTopic())
                 .mapToObj(index -> new ConsumerPartition(this, index))
                 .toList();
+        this.rack = Objects.requireNonNullElse(
+                Randomness.pickElement(random, cluster.getBrokers()).findRack(), "");
         this.partitionMaxBytes = Randomness.drawLogUniform(random, 1 << 10, 1 << 20);
     }
 
     @Override
     public boolean isFinished() {
         return partitions.stream().allMatch(ConsumerPartition::isFinished);
+    }
+
+    /** Such a consumer may read from followers. */
+    boolean hasRack() {
+        return !rack.isEmpty();
     }
 
     @Override
@@ -116,6 +130,7 @@ public final class ConsumerClient extends SimulatedClient {
             FetchRequestData request = new FetchRequestData()
                     .setMaxWaitMs(random.nextInt(MAX_WAIT_MS))
                     .setMinBytes(1)
+                    .setRackId(rack)
                     .setMaxBytes(Randomness.drawLogUniform(random, 16 << 10, 16 << 20))
                     .setSessionId(sessionId)
                     .setSessionEpoch(client.getPolicy().usesFetchSessions() ? sessionEpoch : SESSIONLESS_EPOCH);

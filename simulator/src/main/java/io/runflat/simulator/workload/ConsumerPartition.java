@@ -34,6 +34,8 @@ final class ConsumerPartition {
     private PartitionId partitionId;
     private long offset;
     private int lastFetchedEpoch = NO_EPOCH;
+    private int preferredReplicaId = KafkaClient.NO_BROKER;
+    private long committedOffsetAtFetch;
     private long retryTimeMs;
     private boolean outOfRange;
     private boolean inFlight;
@@ -65,7 +67,7 @@ final class ConsumerPartition {
         }
         if (outOfRange) {
             listOffset(brokerId, ListOffsetsRequest.EARLIEST_TIMESTAMP, this::seekTo);
-        } else if (!consumer.isFinishing() && consumer.random.nextInt(SEEK_ONE_IN) == 0) {
+        } else if (consumer.seeking && !consumer.isFinishing() && consumer.random.nextInt(SEEK_ONE_IN) == 0) {
             long committedOffset = getLog().getEndOffset();
             listOffset(brokerId, ListOffsetsRequest.LATEST_TIMESTAMP, endOffset -> {
                 checkPromise(
@@ -77,11 +79,15 @@ final class ConsumerPartition {
                 seekTo(consumer.random.nextLong(offset + 1));
             });
         }
-        return inFlight ? KafkaClient.NO_BROKER : brokerId;
+        if (inFlight) {
+            return KafkaClient.NO_BROKER;
+        }
+        return preferredReplicaId == KafkaClient.NO_BROKER ? brokerId : preferredReplicaId;
     }
 
     FetchPartition startFetch(int maxBytes) {
         inFlight = true;
+        committedOffsetAtFetch = getLog().getEndOffset();
         finalFetch = consumer.isFinishing();
         return new FetchPartition()
                 .setPartition(index)
@@ -93,6 +99,7 @@ final class ConsumerPartition {
 
     void abortFetch() {
         inFlight = false;
+        preferredReplicaId = KafkaClient.NO_BROKER;
         delayRetry();
     }
 
@@ -100,11 +107,20 @@ final class ConsumerPartition {
     void completeFetch(@Nullable PartitionData result) {
         inFlight = false;
         Errors error = result == null ? Errors.NONE : Errors.forCode(result.errorCode());
-        if (result != null && error == Errors.NONE) {
-            readRecords(result);
+        if (error != Errors.NONE) {
+            preferredReplicaId = KafkaClient.NO_BROKER;
         }
-        if (result == null || error == Errors.NONE) {
-            waitChecker.recordSuccess();
+        if (result != null && result.preferredReadReplica() >= 0) {
+            preferredReplicaId = result.preferredReadReplica();
+        } else if (result == null || error == Errors.NONE) {
+            long fetchOffset = offset;
+            if (result != null) {
+                readRecords(result);
+            }
+            // An empty response of a deposed leader is no progress.
+            if (offset > fetchOffset || offset >= committedOffsetAtFetch) {
+                waitChecker.recordSuccess();
+            }
             finished |= finalFetch && offset >= getLog().getEndOffset();
         } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
             CodeProbes.recordHit("client.offset_out_of_range");
@@ -118,6 +134,16 @@ final class ConsumerPartition {
 
     private void readRecords(PartitionData result) {
         checkPromise(result.divergingEpoch().epoch() < 0, "P2: %s has diverged: %s", this, result.divergingEpoch());
+        // A follower learns the high watermark late, and a partition without new records is not read again.
+        checkPromise(
+                result.highWatermark() < 0
+                        || consumer.hasRack()
+                        || result.highWatermark() == offset
+                        || result.highWatermark() >= committedOffsetAtFetch,
+                "P2: %s got high watermark %d after offset %d was committed",
+                this,
+                result.highWatermark(),
+                committedOffsetAtFetch);
         ByteBuf batches = result.records() instanceof MemoryRecords records
                 ? Unpooled.wrappedBuffer(records.buffer())
                 : Unpooled.EMPTY_BUFFER;

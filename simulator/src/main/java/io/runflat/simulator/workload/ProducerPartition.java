@@ -31,10 +31,12 @@ final class ProducerPartition {
     private static final int MAX_BURST_COUNT = 5;
     private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
     private static final int MAX_CONSECUTIVE_RACE_COUNT = 2;
+    private static final int MAX_ROUND_TRIP_MS = 25;
     private static final int LARGE_BATCH_ONE_IN = 400;
 
     /** {@code producerStateCheck} runs when the response arrives. */
-    record Attempt(int partitionIndex, int brokerId, ProducedBatch batch, Runnable producerStateCheck) {}
+    record Attempt(
+            int partitionIndex, int brokerId, ProducedBatch batch, long sendTimeMs, Runnable producerStateCheck) {}
 
     private final ProducerClient producer;
     private final ClientPolicy policy;
@@ -138,7 +140,7 @@ final class ProducerPartition {
         lastResponseSucceeded &= !leaderChanged;
         Runnable producerStateCheck =
                 oldest ? ProducerStateChecker.startCheck(producer.cluster.getBroker(brokerId), batch) : () -> {};
-        return new Attempt(index, brokerId, batch, producerStateCheck);
+        return new Attempt(index, brokerId, batch, getNowMs(), producerStateCheck);
     }
 
     /** A null {@code result} stands for a timeout or a disconnect. */
@@ -155,6 +157,8 @@ final class ProducerPartition {
                     index,
                     result.currentLeader().leaderId(),
                     result.currentLeader().leaderEpoch());
+        } else if (getNowMs() - attempt.sendTimeMs() <= MAX_ROUND_TRIP_MS) {
+            batch.markSentIntoClosingConnection();
         }
         boolean oldest = batch.equals(unacknowledged.getFirst());
         if (policy == ClientPolicy.FRANZ_GO && !oldest) {
