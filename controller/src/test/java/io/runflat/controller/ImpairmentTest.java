@@ -80,6 +80,17 @@ class ImpairmentTest {
     }
 
     @Test
+    void brokerThatIsHealthyAgainMakesRoomForTheNextSlowOne() {
+        startCluster(9);
+        slowDown(1, 40, 0);
+        cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+        cluster.network.clearSlowdowns();
+        cluster.scheduler.runForMs(6_000);
+        slowDown(5, 40, 0);
+        cluster.waitUntil(() -> getImpairments().equals(Map.of(5, SLOW_NETWORK)), DETECTION_MS);
+    }
+
+    @Test
     void relapseDoublesTheHealthyPeriod() {
         startCluster(3);
         for (long expectedPeriodMs : new long[] {20_000, 40_000}) {

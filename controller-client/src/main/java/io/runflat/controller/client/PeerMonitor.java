@@ -129,7 +129,7 @@ public final class PeerMonitor {
     /** Probes exactly the peers that are unfenced. Brokers of the initial cluster version do not answer probes. */
     void updateLinks() {
         ClusterImage image = publisher.getAppliedImage();
-        for (Map.Entry<Integer, PeerLink> entry : links.entrySet()) {
+        for (Map.Entry<Integer, PeerLink> entry : List.copyOf(links.entrySet())) {
             BrokerInfo peer = findProbedPeer(image, entry.getKey());
             if (peer == null || peer.epoch() != entry.getValue().getPeerEpoch()) {
                 links.remove(entry.getKey());
@@ -213,7 +213,8 @@ public final class PeerMonitor {
     }
 
     private @Nullable String findIsolationReason() {
-        long version = publisher.getAppliedImage().version();
+        // Metadata can still arrive on a link that is cut in one direction, but only a lease ends the isolation.
+        long version = isolated ? 0 : publisher.getAppliedImage().version();
         if (links.values().stream().anyMatch(link -> link.hasReportedFencingSince(version))) {
             return "a peer reports that it is fenced";
         }

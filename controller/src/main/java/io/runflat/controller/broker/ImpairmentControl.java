@@ -66,9 +66,7 @@ final class ImpairmentControl {
         if (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)) {
             demoteUnreachableBroker(brokers, connectivity);
         }
-        if (countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)) {
-            demoteSlowBroker(brokers, health);
-        }
+        demoteSlowBroker(brokers, health);
     }
 
     private SortedMap<Integer, HealthReport> collectReports(Predicate<BrokerSession> isIncluded) {
@@ -92,10 +90,7 @@ final class ImpairmentControl {
                 && (impairment == Impairment.UNREACHABLE_PEERS || health.findOutlier(broker.id()) == null);
         history.advanceTime(elapsedMs, isRecovering, hasLostPeers);
         if (impairment != null && history.hasRecovered(impairment)) {
-            CodeProbes.recordHit("controller.impairment_cleared");
-            LOG.info("Broker {} has recovered from {}", broker.id(), impairment);
-            history.recordRecovery();
-            writer.writeImpairment(broker, null);
+            restoreBroker(broker);
         }
     }
 
@@ -127,10 +122,33 @@ final class ImpairmentControl {
                 .map(broker -> health.findOutlier(broker.id()))
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingInt(Outlier::delayMs))
+                .filter(_ -> countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)
+                        || restoreSlowBrokerEarly())
                 .ifPresent(outlier -> {
                     CodeProbes.recordHit("controller.slow_broker_demoted");
                     demoteBroker(outlier.brokerId(), outlier.impairment(), outlier.description());
                 });
+    }
+
+    /** Returns whether a slow broker has been healthy for long enough to make room for one that is slow now. */
+    private boolean restoreSlowBrokerEarly() {
+        for (BrokerInfo broker : state.getBrokers()) {
+            if (!broker.fenced()
+                    && broker.impairment() != null
+                    && !isUnreachable(broker.id())
+                    && getHistory(broker).mayRecoverEarly()) {
+                restoreBroker(broker);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void restoreBroker(BrokerInfo broker) {
+        CodeProbes.recordHit("controller.impairment_cleared");
+        LOG.info("Broker {} has recovered from {}", broker.id(), broker.impairment());
+        getHistory(broker).recordRecovery();
+        writer.writeImpairment(broker, null);
     }
 
     private void demoteBroker(int brokerId, Impairment impairment, String reason) {

@@ -4,11 +4,12 @@ import io.runflat.metadata.Impairment;
 
 /**
  * The timers of one broker's impairment. A slow broker can look healthy only because its load was taken away, so its
- * healthy period is longer than that of an unreachable one, and each relapse doubles both.
+ * healthy period is longer than that of an unreachable one, and each relapse doubles it.
  */
 final class ImpairmentHistory {
     private static final long SLOW_HEALTHY_PERIOD_MS = 20_000;
     private static final long UNREACHABLE_HEALTHY_PERIOD_MS = 3_000;
+    private static final long EARLY_HEALTHY_PERIOD_MS = 3_000;
     private static final int MAX_RELAPSE_COUNT = 5;
 
     /** A demotion within this time after a recovery is a relapse. */
@@ -34,6 +35,10 @@ final class ImpairmentHistory {
         long periodMs =
                 impairment == Impairment.UNREACHABLE_PEERS ? UNREACHABLE_HEALTHY_PERIOD_MS : SLOW_HEALTHY_PERIOD_MS;
         return healthyMs >= periodMs << relapseCount;
+    }
+
+    boolean mayRecoverEarly() {
+        return healthyMs >= EARLY_HEALTHY_PERIOD_MS << relapseCount;
     }
 
     void recordDemotion() {
