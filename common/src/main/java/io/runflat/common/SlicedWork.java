@@ -16,6 +16,10 @@ public final class SlicedWork {
         this.afterSlice = afterSlice;
     }
 
+    public boolean isIdle() {
+        return steps.isEmpty();
+    }
+
     public void addStep(Runnable step) {
         steps.add(step);
     }

@@ -51,6 +51,19 @@ final class DirectoryHealthTest {
     }
 
     @Test
+    void lateShardDoesNotDegradeTheDirectory() {
+        int index = SimulatedStorage.getPartitionId(1).getShardIndex(2) == 1 ? 1 : 2;
+        PartitionLog lateLog = storage.createLog(index);
+        storage.walLoop.setStalled(true);
+        storage.appendBatch(lateLog, 100);
+        storage.scheduler.runForMs(10);
+        storage.shardLoops.get(1).setStalled(true);
+        storage.walLoop.setStalled(false);
+
+        assertHealthStays(HEALTHY, 10_000);
+    }
+
+    @Test
     void slowProbesKeepTheDirectoryDegraded() {
         storage.walLoop.setStalled(true);
         waitForHealth(DEGRADED, 2_700);

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.ClusterClock;
-import io.runflat.common.EventLoop;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -43,6 +42,8 @@ final class SimulatedStorage {
     SimulatedEventLoop readLoop;
     DataDirectory directory;
 
+    List<SimulatedEventLoop> shardLoops;
+
     SimulatedStorage(long seed) {
         scheduler = new SimulationScheduler(seed);
         fileSystem = new SimulatedFileSystem(scheduler.createRandom());
@@ -59,12 +60,18 @@ final class SimulatedStorage {
         walLoop = process.createIoLoop("wal");
         backgroundLoop = process.createIoLoop("background");
         readLoop = process.createIoLoop("read");
-        List<EventLoop> shardLoops = Stream.<EventLoop>generate(() -> process.createLoop("shard"))
+        shardLoops = Stream.generate(() -> process.createLoop("shard"))
                 .limit(shardCount)
                 .toList();
         IoLoops ioLoops = new IoLoops(walLoop, backgroundLoop, List.of(readLoop));
         return DataDirectories.open(
-                PATH, config, openedFileSystem, shardLoops, ioLoops, scheduler.createRandom(), process.getAllocator());
+                PATH,
+                config,
+                openedFileSystem,
+                List.copyOf(shardLoops),
+                ioLoops,
+                scheduler.createRandom(),
+                process.getAllocator());
     }
 
     void openDirectory() {

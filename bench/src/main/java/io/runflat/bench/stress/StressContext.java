@@ -27,7 +27,7 @@ import org.apache.kafka.common.TopicPartitionInfo;
 final class StressContext implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(120);
 
-    private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+    private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
 
     /** Runs on an open connection until that fails. If it returns, the client reconnects. */
     @FunctionalInterface

@@ -20,7 +20,7 @@ import java.util.function.Function;
  */
 final class ControllerBatch<E, R> {
     /** One unit of weight is an element, a partition that it affects, or this many characters of its settings. */
-    static final int CHARACTERS_PER_WEIGHT = 16;
+    static final int CHARACTERS_PER_WEIGHT = 256;
 
     private static final long MAX_REQUEST_WEIGHT = 2_000;
 

@@ -43,6 +43,9 @@ final class MembershipApis implements ApiFamily {
     private static final int FIRST_JOIN_VERSION_WITH_SKIP_ASSIGNMENT = 9;
     private static final int FIRST_BATCHED_LEAVE_VERSION = 3;
 
+    /** A coordinator compares the protocols of all members in each rebalance. Stock clients send a few. */
+    private static final int MAX_PROTOCOL_COUNT = 64;
+
     private final GroupCoordinators coordinators;
 
     MembershipApis(GroupCoordinators coordinators) {
@@ -83,6 +86,11 @@ final class MembershipApis implements ApiFamily {
 
     private void joinGroup(JoinGroupRequestData request, RequestContext context) {
         short version = context.getVersion();
+        if (request.protocols().size() > MAX_PROTOCOL_COUNT) {
+            context.sendResponse(createJoinResponse(
+                    JoinResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL, request.memberId()), version));
+            return;
+        }
         MemberProfile profile = new MemberProfile(
                 context.getClientId(),
                 formatHost(context.getRemoteAddress()),

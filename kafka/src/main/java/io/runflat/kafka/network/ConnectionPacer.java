@@ -1,6 +1,7 @@
 package io.runflat.kafka.network;
 
 import io.runflat.common.EventLoop;
+import io.runflat.common.TokenBucket;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -10,20 +11,22 @@ import java.util.SequencedSet;
  * instead of at the listening socket lets replication connections on the same listener pass. Owned by the shard's loop.
  */
 public final class ConnectionPacer {
-    private static final long START_INTERVAL_MS = 1;
+    private static final double STARTS_PER_SECOND = 1_000;
 
-    /** Keeps the rate while a turn of the loop takes up to this many intervals. */
-    private static final long MAX_BURST_COUNT = 16;
+    /** Keeps the rate while a turn of the loop takes up to this many milliseconds. */
+    private static final double MAX_BURST_COUNT = 16;
 
     private static final long TIMER_DELAY_MS = 4;
 
     private final EventLoop loop;
     private final SequencedSet<ClientConnection> waitingConnections = new LinkedHashSet<>();
-    private long nextStartMs = Long.MIN_VALUE;
+    private final TokenBucket starts;
     private boolean timerScheduled;
 
     public ConnectionPacer(EventLoop loop) {
         this.loop = loop;
+        this.starts = new TokenBucket(
+                STARTS_PER_SECOND, MAX_BURST_COUNT, loop.getClock().getMonotonicNanos());
     }
 
     void addConnection(ClientConnection connection) {
@@ -36,10 +39,8 @@ public final class ConnectionPacer {
     }
 
     private void startDueConnections() {
-        long nowMs = loop.getClock().getMonotonicMs();
-        nextStartMs = Math.max(nextStartMs, nowMs - MAX_BURST_COUNT * START_INTERVAL_MS);
-        while (!waitingConnections.isEmpty() && nextStartMs < nowMs) {
-            nextStartMs += START_INTERVAL_MS;
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        while (!waitingConnections.isEmpty() && starts.tryConsumeTokens(1, nowNanos)) {
             waitingConnections.removeFirst().startDispatching();
         }
         if (!waitingConnections.isEmpty() && !timerScheduled) {

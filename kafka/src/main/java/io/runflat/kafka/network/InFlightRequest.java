@@ -236,7 +236,10 @@ public final class InFlightRequest implements RequestContext {
         } else if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES || (isOnWorker() && hasResponseMemory())) {
             encodeBody(body, 0, null);
         } else if (tryReserveHeap((long) RESPONSE_HEAP_FACTOR * sizeBytes)) {
-            runWithResponseMemory(connection.getWorkerFlow(), new MemoryWait(), () -> encodeBody(body, 0, null));
+            // The serialization cache has a copy of every string, so it is not kept during the wait.
+            ApiMessage response = body.body();
+            runWithResponseMemory(
+                    connection.getWorkerFlow(), new MemoryWait(), () -> encodeResponse(response, 0, null));
         } else {
             refuseResponse(sizeBytes);
         }

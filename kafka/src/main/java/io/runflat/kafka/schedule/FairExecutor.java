@@ -2,6 +2,7 @@ package io.runflat.kafka.schedule;
 
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
+import io.runflat.common.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -21,7 +22,9 @@ public final class FairExecutor {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** After an idle period, tasks run without a pause for about this long. */
-    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final double BURST_NANOS = 5e6;
+
+    private static final long MAX_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Clock clock;
     private final int maxBusyPercent;
@@ -88,15 +91,19 @@ public final class FairExecutor {
     /** Runs flows on one loop. It is either idle or has exactly one task on that loop. */
     private final class Runner implements Runnable {
         private final EventLoop loop;
-        private long resumeTimeNanos;
+
+        /** In nanoseconds. Null if the tasks may use all of the loop's time. */
+        private final @Nullable TokenBucket busyTime;
 
         Runner(EventLoop loop) {
             this.loop = loop;
-            this.resumeTimeNanos = clock.getMonotonicNanos() - BURST_NANOS;
+            this.busyTime = maxBusyPercent == 100
+                    ? null
+                    : new TokenBucket(maxBusyPercent * 1e7, BURST_NANOS, clock.getMonotonicNanos());
         }
 
         void start() {
-            long pauseNanos = maxBusyPercent == 100 ? 0 : resumeTimeNanos - clock.getMonotonicNanos();
+            long pauseNanos = getPauseNanos();
             if (pauseNanos > 0) {
                 loop.scheduleNanos(pauseNanos, this);
             } else {
@@ -108,7 +115,7 @@ public final class FairExecutor {
         public void run() {
             long sliceStartNanos = clock.getMonotonicNanos();
             long nowNanos = sliceStartNanos;
-            resumeTimeNanos = Math.max(resumeTimeNanos, nowNanos - BURST_NANOS);
+
             while (true) {
                 Flow flow;
                 Runnable task;
@@ -129,13 +136,19 @@ public final class FairExecutor {
                 finishTask(flow, nowNanos - startNanos, nowNanos);
             }
             // Unlike execute, a timer runs only after the loop has polled its sockets.
-            loop.scheduleNanos(maxBusyPercent == 100 ? 0 : Math.max(resumeTimeNanos - nowNanos, 0), this);
+            loop.scheduleNanos(getPauseNanos(), this);
+        }
+
+        private long getPauseNanos() {
+            return busyTime == null ? 0 : busyTime.getWaitNanos(clock.getMonotonicNanos());
         }
 
         private void finishTask(Flow flow, long costNanos, long nowNanos) {
             // The limit keeps a pause of the process from counting as the task's cost.
-            long chargedNanos = Math.min(costNanos, 5 * BURST_NANOS);
-            resumeTimeNanos += chargedNanos * 100 / maxBusyPercent;
+            long chargedNanos = Math.min(costNanos, MAX_COST_NANOS);
+            if (busyTime != null) {
+                busyTime.consumeTokens((double) chargedNanos, nowNanos);
+            }
             synchronized (FairExecutor.this) {
                 // A single slow task, such as one that a garbage collection interrupted, at most doubles the estimate.
                 flow.costNanos = Math.min(chargedNanos, 2 * flow.costNanos + 1_000);

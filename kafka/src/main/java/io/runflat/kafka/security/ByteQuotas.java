@@ -1,5 +1,6 @@
 package io.runflat.kafka.security;
 
+import io.runflat.common.TokenBucket;
 import io.runflat.metadata.security.QuotaKey;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The token buckets of one broker, which all connections with the same quota share. Thread-safe. */
 public final class ByteQuotas {
-    /** A client that was idle may use this much of its rate at once. */
-    private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -21,8 +20,7 @@ public final class ByteQuotas {
     /** Identifies a bucket. {@code user} and {@code clientId} are empty if {@code key} omits them. */
     record Limit(QuotaKey key, String user, String clientId, long bytesPerSecond) {}
 
-    /** The time until which each bucket's past traffic uses up its rate. */
-    private final ConcurrentHashMap<Limit, Long> busyUntilNanos = new ConcurrentHashMap<>();
+    private final ConcurrentHashMap<Limit, TokenBucket> buckets = new ConcurrentHashMap<>();
 
     private volatile long nextCleanupNanos = Long.MIN_VALUE;
 
@@ -51,21 +49,17 @@ public final class ByteQuotas {
 
     /** Returns how long the client must pause to be within {@code limit} again. */
     long chargeBytes(Limit limit, int byteCount, long nowNanos) {
-        long fullSinceNanos = nowNanos - BURST_NANOS;
+
         if (nowNanos >= nextCleanupNanos) {
             nextCleanupNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
-            busyUntilNanos.values().removeIf(timeNanos -> timeNanos <= fullSinceNanos);
+            buckets.values().removeIf(bucket -> bucket.isFull(nowNanos));
         }
-        Limit bucket = busyUntilNanos.size() < MAX_BUCKET_COUNT || busyUntilNanos.containsKey(limit)
+        Limit key = buckets.size() < MAX_BUCKET_COUNT || buckets.containsKey(limit)
                 ? limit
                 : new Limit(limit.key(), limit.user(), "", limit.bytesPerSecond());
-        long costNanos = TimeUnit.SECONDS.toNanos(byteCount) / limit.bytesPerSecond();
-        // The debt is capped so that it cannot overflow.
-        long maxTimeNanos = nowNanos + TimeUnit.DAYS.toNanos(1);
-        long timeNanos = busyUntilNanos.merge(
-                bucket,
-                Math.min(fullSinceNanos + costNanos, maxTimeNanos),
-                (previous, _) -> Math.min(Math.max(previous, fullSinceNanos) + costNanos, maxTimeNanos));
-        return Math.max(timeNanos - nowNanos, 0);
+        // A client that was idle may use one second of its rate at once.
+        double rate = (double) limit.bytesPerSecond();
+        return buckets.computeIfAbsent(key, _ -> new TokenBucket(rate, rate, nowNanos))
+                .consumeTokens(byteCount, nowNanos);
     }
 }

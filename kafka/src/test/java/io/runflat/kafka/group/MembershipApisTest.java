@@ -110,6 +110,20 @@ class MembershipApisTest {
     }
 
     @Test
+    void refusesAJoinWithTooManyProtocols() {
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId("group")
+                .setProtocolType("consumer")
+                .setSessionTimeoutMs(10_000);
+        for (int index = 0; index <= 64; index++) {
+            request.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("protocol" + index));
+        }
+
+        assertThat(client.sendRequest(request, 9, JoinGroupResponseData.class).errorCode())
+                .isEqualTo(Errors.INCONSISTENT_GROUP_PROTOCOL.code());
+    }
+
+    @Test
     void refusesEmptyGroupId() {
         assertThat(joinGroup(createJoin().setGroupId(""), 9).errorCode()).isEqualTo(Errors.INVALID_GROUP_ID.code());
     }

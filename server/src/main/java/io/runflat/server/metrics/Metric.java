@@ -57,8 +57,12 @@ enum Metric {
     FETCHED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of batches in Fetch responses."),
     AUTHORIZATION_DENIALS_TOTAL(BROKER, COUNTER, "Operations that the ACLs denied. Each is also logged."),
     CLIENT_CONNECTIONS(BROKER, GAUGE, "Open client connections."),
-    QUEUE_USED_BYTES(BROKER, GAUGE, "Memory of unprocessed `requests` and unsent `responses`.", "queue"),
-    QUEUE_LIMIT_BYTES(BROKER, GAUGE, "`queued.max.request.bytes` and `queued.max.response.bytes`.", "queue"),
+    QUEUE_USED_BYTES(
+            BROKER,
+            GAUGE,
+            "Memory in use in each pool for client connections, such as `requests` and `responses`.",
+            "queue"),
+    QUEUE_LIMIT_BYTES(BROKER, GAUGE, "The limit of each such pool.", "queue"),
     DIRECTORY_STATE(
             BROKER,
             GAUGE,

@@ -15,6 +15,7 @@ import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.IoLoops;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.ThreadEventLoop;
+import io.runflat.transport.netty.UnidentifiedConnections;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,7 @@ final class BrokerProcess extends NodeProcess {
                         listener.getValue(),
                         controlLoop,
                         shardLoops,
-                        UnaryOperator.identity(),
+                        new UnidentifiedConnections(config.getMaxUnidentifiedConnectionCount())::limitInitializer,
                         channel -> transport.acceptChannel(channel, limitedInitializer));
             } else {
                 listenerBinder.bindListener(

@@ -6,6 +6,7 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.SlicedWork;
 import io.runflat.common.TopicId;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The logs of one shard and their periodic maintenance. Owned by the shard's event loop, except where noted. */
 public final class ShardLogStore implements LogStore {
+    private static final int RETENTION_SLICE_LOG_COUNT = 512;
     private static final long RECENT_APPEND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final DirectoryServices services;
@@ -46,6 +48,7 @@ public final class ShardLogStore implements LogStore {
     /** Never has a quorum until {@link #setClusterClock} replaces it. */
     private volatile ClusterClock clusterClock;
 
+    private final SlicedWork retentionChecks;
     private long lastRetentionMs;
 
     private volatile long backlogBytes;
@@ -66,6 +69,7 @@ public final class ShardLogStore implements LogStore {
                 loop,
                 config.memory().getColdCacheBytes() / memory.getBudget().getShardCount());
 
+        this.retentionChecks = new SlicedWork(loop, 1, () -> {});
         this.lastRetentionMs = shard.getTickTimeMs();
         this.clusterClock = new ClusterClock(loop.getClock(), Integer.MAX_VALUE);
         this.producerExpirer = new ProducerExpirer(config, services.producerQuota(), shard.getTickTimeMs());
@@ -237,11 +241,25 @@ public final class ShardLogStore implements LogStore {
         producerExpirer.expireIfDue(logs.values(), shard.getTickTimeMs());
     }
 
-    private void applyRetention() {
+    private void applyRetention(List<WalBackedLog> slice) {
         RetentionTimes times = new RetentionTimes(clusterClock);
-        for (WalBackedLog log : logs.values()) {
-            log.retention.applyRetention(times);
-            flusher.flushIfOld(log.core, shard.getTickTimeMs());
+        for (WalBackedLog log : slice) {
+            if (!log.core.isClosed() && !status.isStopped()) {
+                log.retention.applyRetention(times);
+                flusher.flushIfOld(log.core, shard.getTickTimeMs());
+            }
+        }
+    }
+
+    private void applyRetention() {
+        if (retentionChecks.isIdle()) {
+            List<WalBackedLog> allLogs = List.copyOf(logs.values());
+            for (int start = 0; start < allLogs.size(); start += RETENTION_SLICE_LOG_COUNT) {
+                List<WalBackedLog> slice =
+                        allLogs.subList(start, Math.min(allLogs.size(), start + RETENTION_SLICE_LOG_COUNT));
+                retentionChecks.addStep(() -> applyRetention(slice));
+            }
+            retentionChecks.startSteps();
         }
         long walStallMs = TimeUnit.NANOSECONDS.toMillis(
                 submitter.getStallNanos(loop.getClock().getMonotonicNanos()));

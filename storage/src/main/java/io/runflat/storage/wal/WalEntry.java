@@ -13,7 +13,6 @@ public abstract class WalEntry {
     final @Nullable BatchLocation location;
 
     int payloadBytes;
-    long submittedNanos;
 
     /** Whether the shard has not yet handed the entry to the writer. */
     boolean open = true;

@@ -6,23 +6,37 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** One shard's side of the WAL: it hands over the entries of a loop turn together. Owned by the shard's event loop. */
 public final class WalSubmitter {
     /** Beyond this count, as in a stall, entries stay open and absorb later batches, which bounds their heap. */
     private static final int MAX_ENTRIES_IN_FLIGHT = 8192;
 
-    private static final long NOT_WAITING = Long.MIN_VALUE;
     private static final EntryHeader BARRIER_HEADER = new EntryHeader(EntryHeader.Type.BARRIER, 0, 0, 0);
 
     private final EventLoop loop;
     private final WalWriter writer;
     private final Runnable handOffTask = this::handOffEntries;
     private final Queue<WalEntry> entriesInFlight = new ArrayDeque<>();
+
+    /** The shard adds, and only the WAL loop changes or removes. */
+    private final Queue<HandOff> handOffs = new ConcurrentLinkedQueue<>();
+
     private List<WalEntry> openEntries = new ArrayList<>();
     private long openSinceNanos;
     private long unsyncedBytes;
-    private volatile long waitingSinceNanos = NOT_WAITING;
+
+    /** The entries of one hand-off that the WAL loop has not made durable. */
+    private static final class HandOff {
+        final long timeNanos;
+        int remainingCount;
+
+        HandOff(long timeNanos, int entryCount) {
+            this.timeNanos = timeNanos;
+            this.remainingCount = entryCount;
+        }
+    }
 
     public WalSubmitter(EventLoop loop, WalWriter writer) {
         this.loop = loop;
@@ -38,10 +52,13 @@ public final class WalSubmitter {
         return loop.getClock().getMonotonicNanos() - openSinceNanos < periodNanos;
     }
 
-    /** The age of the oldest entry that is not durable. Thread-safe. */
+    /**
+     * How long the WAL has had its oldest entry that is not durable. It excludes the time in which the shard's loop was late,
+     * which says nothing about the disk. Thread-safe.
+     */
     public long getStallNanos(long nowNanos) {
-        long sinceNanos = waitingSinceNanos;
-        return sinceNanos == NOT_WAITING ? 0 : nowNanos - sinceNanos;
+        HandOff oldest = handOffs.peek();
+        return oldest == null ? 0 : Math.max(0, nowNanos - oldest.timeNanos);
     }
 
     public void submitEntry(WalEntry entry) {
@@ -49,7 +66,7 @@ public final class WalSubmitter {
             openSinceNanos = loop.getClock().getMonotonicNanos();
             loop.execute(handOffTask);
         }
-        entry.submittedNanos = openSinceNanos;
+
         openEntries.add(entry);
         unsyncedBytes += entry.payloadBytes;
     }
@@ -72,6 +89,15 @@ public final class WalSubmitter {
 
     /** Called on the WAL loop, once per commit. */
     void reportDurableEntries(int count) {
+        for (int remainingCount = count; remainingCount > 0; ) {
+            HandOff oldest = handOffs.element();
+            int durableCount = Math.min(remainingCount, oldest.remainingCount);
+            remainingCount -= durableCount;
+            oldest.remainingCount -= durableCount;
+            if (oldest.remainingCount == 0) {
+                handOffs.remove();
+            }
+        }
         loop.execute(() -> completeEntries(count));
     }
 
@@ -79,9 +105,7 @@ public final class WalSubmitter {
         if (openEntries.isEmpty() || entriesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
             return;
         }
-        if (entriesInFlight.isEmpty()) {
-            waitingSinceNanos = openSinceNanos;
-        }
+        handOffs.add(new HandOff(loop.getClock().getMonotonicNanos(), openEntries.size()));
         List<WalEntry> entries = openEntries;
         openEntries = new ArrayList<>();
         for (WalEntry entry : entries) {
@@ -97,8 +121,7 @@ public final class WalSubmitter {
             unsyncedBytes -= entry.payloadBytes;
             entry.onDurable();
         }
-        WalEntry oldest = entriesInFlight.peek();
-        waitingSinceNanos = oldest == null ? NOT_WAITING : oldest.submittedNanos;
+
         handOffEntries();
     }
 }
