@@ -221,6 +221,28 @@ class ProduceTest {
     }
 
     @Test
+    void rejectsOnlyTheBatchesWithATimestampOutsideTheTopicsLimits() {
+        TopicInfo limited = broker.createTopic(
+                "limited",
+                4,
+                Map.of("message.timestamp.before.max.ms", "60000", "message.timestamp.after.max.ms", "10000"));
+        long nowMs = broker.getShards().getFirst().getLoop().getClock().getWallClockMs();
+
+        List<PartitionProduceResponse> results = sendProduce(
+                createProduce(
+                        limited,
+                        createBatch("gzip", 10, nowMs, nowMs - 70_000, nowMs),
+                        createBatch("none", 10, nowMs, nowMs + 20_000),
+                        createBatch("gzip", 10, nowMs - 50_000, nowMs + 5_000),
+                        createBatch("none", 10, -1)),
+                13);
+
+        assertThat(results)
+                .extracting(result -> getError(result))
+                .containsExactly(Errors.INVALID_TIMESTAMP, Errors.INVALID_TIMESTAMP, Errors.NONE, Errors.NONE);
+    }
+
+    @Test
     void reportsThePartitionsLogAppendTime() {
         TopicInfo stamped = broker.createTopic("stamped", 1, Map.of("message.timestamp.type", "LogAppendTime"));
         long nowMs = FakePartition.LOG_APPEND_TIME_MS;

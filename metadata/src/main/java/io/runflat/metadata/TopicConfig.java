@@ -49,6 +49,11 @@ public record TopicConfig(
         return resolveValue(setting, overrides, brokerDefaults);
     }
 
+    /** Returns the value of a setting whose default is no limit, without parsing that default. */
+    public long getLimit(TopicSetting setting) {
+        return getSource(setting) == Source.DEFAULT ? Long.MAX_VALUE : Long.parseLong(getValue(setting));
+    }
+
     public Source getSource(TopicSetting setting) {
         if (overrides.containsKey(setting.getName())) {
             return Source.TOPIC;

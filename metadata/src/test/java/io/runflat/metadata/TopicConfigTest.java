@@ -33,8 +33,8 @@ class TopicConfigTest {
     @CsvSource({
         "cleanup.policy, compact, compaction is not supported",
         "unclean.leader.election.enable, TRUE, unclean election is not supported",
-        "compression.type, zstd, recompression by the broker is not supported",
-        "remote.storage.enable, true, remote.storage.enable is not supported",
+        "compression.type, brotli, the codec is unknown",
+        "no.such.setting, true, no.such.setting is not supported",
         "min.insync.replicas, 0, expected an integer from 1",
         "retention.ms, 1d, retention.ms=1d"
     })

@@ -186,7 +186,7 @@ final class FetchSession {
 
     /** Replaces the entry if its key now means another partition, as after a topic was created or recreated. */
     private SessionPartition resolvePartition(Key key, @Nullable TopicInfo topic, FetchPartition position) {
-        PartitionId partitionId = permissions.isAllowedOnTopic(AclOperation.READ, key.topic(), topic)
+        PartitionId partitionId = topic != null && permissions.hasTopicOperation(AclOperation.READ, topic.name())
                 ? Partitions.findPartitionId(topic, key.index())
                 : null;
         SessionPartition partition = partitions.get(key);

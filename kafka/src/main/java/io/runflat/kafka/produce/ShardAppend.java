@@ -170,7 +170,11 @@ final class ShardAppend {
                 return;
             }
             try {
-                long byteCount = BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
+                BatchValidator.RecordSummary records =
+                        BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
+                validationError = BatchValidator.checkTimestamps(
+                        records, config, queue.getShard().getLoop().getClock());
+                long byteCount = records.decompressedBytes();
                 decompressedBytes +=
                         byteCount == 0 ? 0 : Math.min(Math.max(byteCount, MIN_DECOMPRESSED_BYTES), limitBytes);
             } catch (MalformedDataException e) {

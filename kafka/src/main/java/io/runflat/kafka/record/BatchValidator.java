@@ -1,9 +1,11 @@
 package io.runflat.kafka.record;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.Clock;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicSetting;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.requests.ApiError;
@@ -14,6 +16,11 @@ public final class BatchValidator {
     private static final int CONTROL_FLAG = 0x20;
     private static final int MIN_ZSTD_PRODUCE_VERSION = 7;
     private static final int MAGIC_END_INDEX = 17;
+
+    private static final long NO_TIMESTAMP = -1;
+
+    /** {@code minTimestampMs} ignores records without a timestamp. */
+    public record RecordSummary(long decompressedBytes, long minTimestampMs, long maxTimestampMs) {}
 
     private BatchValidator() {}
 
@@ -54,20 +61,24 @@ public final class BatchValidator {
     }
 
     /**
-     * Checks every record of a batch that passed {@link #checkHeader}, and returns the number of bytes decompressed.
+     * Checks every record of a batch that passed {@link #checkHeader}.
      *
      * @throws MalformedDataException if the records are invalid
      * @throws DecompressionLimitException if they decompress to more than {@code limitBytes}
      */
-    public static long checkRecords(ByteBuf buffer, int index, long limitBytes) {
+    public static RecordSummary checkRecords(ByteBuf buffer, int index, long limitBytes) {
         int recordCount = RecordBatches.getRecordCount(buffer, index);
         try (RecordReader reader = RecordReader.openBatch(buffer, index, limitBytes)) {
+            long minTimestamp = Long.MAX_VALUE;
             long maxTimestamp = Long.MIN_VALUE;
             for (int i = 0; i < recordCount; i++) {
                 reader.readRecord();
                 if (reader.getOffsetDelta() != i) {
                     throw new MalformedDataException("record " + i + " has offset delta " + reader.getOffsetDelta());
                 }
+                minTimestamp = reader.getTimestamp() == NO_TIMESTAMP
+                        ? minTimestamp
+                        : Math.min(minTimestamp, reader.getTimestamp());
                 maxTimestamp = Math.max(maxTimestamp, reader.getTimestamp());
             }
             if (reader.hasRemainingBytes()) {
@@ -77,8 +88,27 @@ public final class BatchValidator {
                 RecordBatches.setAttributesAndMaxTimestamp(
                         buffer, index, RecordBatches.getAttributes(buffer, index), maxTimestamp);
             }
-            return reader.getDecompressedBytes();
+            return new RecordSummary(reader.getDecompressedBytes(), minTimestamp, maxTimestamp);
         }
+    }
+
+    public static ApiError checkTimestamps(RecordSummary records, TopicConfig config, Clock clock) {
+        long beforeMs = config.getLimit(TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS);
+        long afterMs = config.getLimit(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS);
+        if (config.logAppendTime() || (beforeMs == Long.MAX_VALUE && afterMs == Long.MAX_VALUE)) {
+            return ApiError.NONE;
+        }
+        long nowMs = Math.max(0, clock.getWallClockMs());
+        long minMs = nowMs - beforeMs;
+        long maxMs = nowMs + Math.min(afterMs, Long.MAX_VALUE - nowMs);
+        if (records.minTimestampMs() >= minMs && records.maxTimestampMs() <= maxMs) {
+            return ApiError.NONE;
+        }
+        return new ApiError(
+                Errors.INVALID_TIMESTAMP,
+                "batch has timestamps from " + records.minTimestampMs() + " to " + records.maxTimestampMs()
+                        + ", but message.timestamp.before.max.ms and message.timestamp.after.max.ms allow " + minMs
+                        + " to " + maxMs);
     }
 
     private static ApiError checkAttributes(short attributes, short version) {

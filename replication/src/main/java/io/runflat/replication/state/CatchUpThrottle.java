@@ -23,12 +23,12 @@ public final class CatchUpThrottle {
 
     /** Returns whether credit for {@code byteCount} bytes may be granted now, and if so charges for it. */
     public boolean tryAcquire(BrokerOverrides overrides, long byteCount) {
-        long bytesPerSecond = Math.min(
+        double bytesPerSecond = (double) Math.min(
                 overrides.getRate(brokerId, rateSetting),
                 overrides.getRate(brokerId, BrokerSetting.REASSIGNMENT_THROTTLED_RATE));
         long nowNanos = clock.getMonotonicNanos();
         bucket.setRate(bytesPerSecond, BURST_SECONDS * bytesPerSecond, nowNanos);
-        return bucket.tryConsumeTokens(byteCount, nowNanos);
+        return bucket.tryConsumeTokens((double) byteCount, nowNanos);
     }
 
     /** Charges for a transfer whose size was not known in advance. */
