@@ -14,6 +14,7 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shard;
 import io.runflat.storage.EpochHistory;
 import java.util.ArrayList;
@@ -42,7 +43,15 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
 
     /** Appends as another client would. */
     void addBatch(byte[] batch) {
-        append(Unpooled.wrappedBuffer(batch.clone()), 0, batch.length, 0, (_, _) -> {});
+        append(Unpooled.wrappedBuffer(batch.clone()), 0, batch.length, 0, new AppendCallback() {
+            @Override
+            public void onAppendComplete(PartitionError error, long baseOffset) {}
+
+            @Override
+            public AppendOrigin getOrigin() {
+                return new AppendOrigin(new RefusalHistory(), 0, () -> Long.MAX_VALUE, false);
+            }
+        });
     }
 
     void commitBatches() {

@@ -27,6 +27,7 @@ final class ResponseQueue {
     private final Channel channel;
     private final EventLoop loop;
     private final ClientMemory memory;
+    private final SlicedWriter writer;
     private final ArrayDeque<InFlightRequest> requests = new ArrayDeque<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
@@ -45,6 +46,7 @@ final class ResponseQueue {
         this.channel = connection.getChannel();
         this.loop = connection.getShard().getLoop();
         this.memory = memory;
+        this.writer = new SlicedWriter(channel, connection.getLoopFlow());
     }
 
     /** Returns whether the in-flight limits admit another request. */
@@ -127,19 +129,18 @@ final class ResponseQueue {
             writeSegments(outcome, request.getRequestClass().getResponsePool());
             wroteLargeResponse |= outcome.sizeBytes() > MAX_SMALL_RESPONSE_BYTES;
             if (outcome.closeReason() != null) {
-                channel.flush();
+                writer.flushAll();
                 connection.closeChannel(outcome.closeReason());
                 return;
             }
         }
-        channel.flush();
+        writer.flushSlice();
         if (wroteLargeResponse && unreadOtherCount > 0) {
             connection.scheduleTimeoutCheck();
         }
         connection.resumeDispatching();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed write also fails the last one and closes the channel.
     private void writeSegments(InFlightRequest.Outcome outcome, Pool pool) {
         List<ByteBuf> segments = outcome.segments();
         if (segments.isEmpty()) {
@@ -150,10 +151,10 @@ final class ResponseQueue {
         }
         addUnreadResponses(pool, 1);
         for (int i = 0; i < segments.size() - 1; i++) {
-            channel.write(segments.get(i), channel.voidPromise());
+            writer.writeSegment(segments.get(i), null);
         }
         int sizeBytes = outcome.sizeBytes();
-        channel.write(segments.getLast()).addListener(_ -> onResponseSent(pool, sizeBytes));
+        writer.writeSegment(segments.getLast(), () -> onResponseSent(pool, sizeBytes));
     }
 
     private void onResponseSent(Pool pool, int sizeBytes) {
