@@ -163,6 +163,7 @@ class SubstituteIT {
 
     private void startCluster(ClusterOptions options) {
         cluster = LocalCluster.startCluster(options);
+        TestCluster.disableSlowBrokerDemotion(cluster);
         clients = new JavaClients(cluster.getBootstrapServers());
         commands = new OperatorCommands(directory, cluster);
     }
@@ -181,7 +182,7 @@ class SubstituteIT {
         List<String> newValues = IntStream.range(values.size(), values.size() + valueCount)
                 .mapToObj(offset -> offset + "-".repeat(8_192))
                 .toList();
-        clients.produceValues(TOPIC, newValues, Map.of());
+        clients.produceValues(TOPIC, newValues, Map.of("batch.size", 512 * 1024));
         values.addAll(newValues);
         return newValues;
     }

@@ -9,7 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 
 /** Local clusters that fit a machine with two cores. */
 final class TestCluster {
@@ -27,6 +32,20 @@ final class TestCluster {
                 .setControllerCount(controllerCount);
         JVM_OPTIONS.forEach(option -> options.addJvmOption(_ -> true, option));
         return options;
+    }
+
+    /** On a busy machine a starved broker would be demoted and substituted, which changes what a test of placement sees. */
+    static void disableSlowBrokerDemotion(LocalCluster cluster) {
+        ConfigEntry entry = new ConfigEntry("slow.broker.min.delay.ms", "3600000");
+        try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.BROKER, ""),
+                            List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        }
     }
 
     static void assertNoNodeHasCrashed(LocalCluster cluster) throws IOException {
