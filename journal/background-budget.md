@@ -42,3 +42,10 @@ reduction, and the volume was paused for 3.6% of the time.
 
 The first test for a write backlog was pinned memory, as before. The simulator showed catch-up taking 30 s in 2 of 1,350 seeds. Pinned memory includes
 uncommitted data, which can be waiting for a follower whose catch-up needs this directory's cold reads. Only data that waits for the disk counts now.
+
+## Noise on real machines
+
+The first backfill on virtual machines ran at 22 MB/s for 25 s with nothing else to do. Two causes, both visible in the new metric. Any WAL entry counted as
+live traffic, the backfill's own included. And one late timer, probably from compiling the new code path, had started a plateau of 12 s; such noise
+every 20 s would only ever lower the rate. Only appends count now, and the long plateau is kept for the disk, whose cap is costly to overshoot. It is 8 s,
+which lets the model volumes with 100 ms pauses be paused up to 2% of the time. The commit rule hides one such disk.

@@ -37,9 +37,12 @@ final class CongestionController {
     private static final double REPEATED_REDUCTION_FACTOR = 0.8;
     private static final double REDUCED_SHARE = 0.78;
     private static final double PLATEAU_SHARE = 0.89;
-    private static final double PLATEAU_SECONDS = 12;
-    /** The minimum rate is reached in a stall, which says little about the capacity, so probing resumes sooner. */
-    private static final double MIN_RATE_PLATEAU_SECONDS = 4;
+    /** Overshooting a volume's cap pauses it, so that plateau is long. Overshooting a core's costs little. */
+    private static final double MAX_PLATEAU_SECONDS = 8;
+
+    private static final double MIN_PLATEAU_SECONDS = 1.5;
+    /** Far below this rate, a slow write is more likely noise or a stall than a cap, and the plateau is shorter. */
+    private static final double RATE_OF_MAX_PLATEAU = 64e6;
 
     private final RateMeter usedRate;
     private double averageDelayMs;
@@ -113,7 +116,12 @@ final class CongestionController {
     }
 
     private double getCongestionLimit(long nowNanos) {
-        double plateauSeconds = congestedRate < 2 * MIN_RATE ? MIN_RATE_PLATEAU_SECONDS : PLATEAU_SECONDS;
+        double plateauSeconds = reductionReason == Reason.EVENT_LOOP_DELAY
+                ? MIN_PLATEAU_SECONDS
+                : Math.clamp(
+                        MAX_PLATEAU_SECONDS * congestedRate / RATE_OF_MAX_PLATEAU,
+                        MIN_PLATEAU_SECONDS,
+                        MAX_PLATEAU_SECONDS);
         double distance = (nowNanos - reductionNanos) / 1e9 / plateauSeconds - 1;
         double share = PLATEAU_SHARE * StrictMath.pow(PLATEAU_SHARE / REDUCED_SHARE, distance * distance * distance);
         return Math.max(MIN_RATE, congestedRate * share);

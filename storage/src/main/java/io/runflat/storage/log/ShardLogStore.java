@@ -229,7 +229,7 @@ public final class ShardLogStore implements LogStore {
         backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
         memory.evictExcess();
         coldCache.expireWindows(shard.getTickTimeMs());
-        delayProbe.setAppending(submitter.hasSubmittedWithin(RECENT_APPEND_NANOS));
+        delayProbe.setAppending(submitter.hasAppendedWithin(RECENT_APPEND_NANOS));
         flusher.relieveMemory(logs.values().stream().map(log -> log.core));
         scrubber.runTick();
         damagePublisher.persistChanges();

@@ -25,6 +25,7 @@ public final class WalSubmitter {
 
     private List<WalEntry> openEntries = new ArrayList<>();
     private long openSinceNanos;
+    private long lastAppendNanos;
     private long unsyncedBytes;
 
     /** The entries of one hand-off that the WAL loop has not made durable. */
@@ -41,15 +42,15 @@ public final class WalSubmitter {
     public WalSubmitter(EventLoop loop, WalWriter writer) {
         this.loop = loop;
         this.writer = writer;
-        this.openSinceNanos = loop.getClock().getMonotonicNanos();
+        this.lastAppendNanos = loop.getClock().getMonotonicNanos();
     }
 
     public long getUnsyncedBytes() {
         return unsyncedBytes;
     }
 
-    public boolean hasSubmittedWithin(long periodNanos) {
-        return loop.getClock().getMonotonicNanos() - openSinceNanos < periodNanos;
+    public boolean hasAppendedWithin(long periodNanos) {
+        return loop.getClock().getMonotonicNanos() - lastAppendNanos < periodNanos;
     }
 
     /**
@@ -66,7 +67,9 @@ public final class WalSubmitter {
             openSinceNanos = loop.getClock().getMonotonicNanos();
             loop.execute(handOffTask);
         }
-
+        if (entry.header.type() == EntryHeader.Type.BATCHES) {
+            lastAppendNanos = openSinceNanos;
+        }
         openEntries.add(entry);
         unsyncedBytes += entry.payloadBytes;
     }

@@ -56,9 +56,14 @@ final class BackgroundBudgetTest {
 
     /** The model: a token bucket of {@code burstMs} that pauses all I/O for {@code pauseMs} when it is empty. */
     @ParameterizedTest
-    @CsvSource({"262, 100, 100, 50", "262, 150, 1000, 100", "131, 80, 100, 100", "1000, 150, 1000, 100"})
+    @CsvSource({
+        "262, 100, 100, 50, 0.01",
+        "262, 150, 1000, 100, 0.02",
+        "131, 80, 100, 100, 0.02",
+        "1000, 150, 1000, 100, 0.02"
+    })
     void workSettlesBelowABandwidthCapThatIsNotConfigured(
-            int capMbPerSecond, int liveMbPerSecond, int burstMs, int pauseMs) {
+            int capMbPerSecond, int liveMbPerSecond, int burstMs, int pauseMs, double maxPausedShare) {
         startAppends(300);
         double capacityMb = capMbPerSecond * burstMs / 1000.0;
         double balanceMb = capacityMb;
@@ -79,7 +84,7 @@ final class BackgroundBudgetTest {
 
         assertThat((double) pausedMs / durationMs)
                 .as("paused share of the time")
-                .isLessThan(0.01);
+                .isLessThan(maxPausedShare);
         assertThat(grantCount / (durationMs / 1000.0 * (capMbPerSecond - liveMbPerSecond)))
                 .as("share of the spare bandwidth")
                 .isGreaterThan(0.8);
@@ -97,6 +102,18 @@ final class BackgroundBudgetTest {
             }
         }
         assertThat(budget.getLimit().reason()).isEqualTo(Reason.EVENT_LOOP_DELAY);
+    }
+
+    @Test
+    void pausesOfTheEventLoopThatTheWorkDoesNotCauseLeaveItFast() {
+        startAppends(100);
+        for (int round = 0; round < 12; round++) {
+            setLoopDelayMicros(9_000);
+            runWork(100, WorkClass.BACKFILL);
+            setLoopDelayMicros(100);
+            runWork(5_000, WorkClass.BACKFILL);
+        }
+        assertThat(runWork(1_000, WorkClass.BACKFILL)).isGreaterThan(500);
     }
 
     @Test
