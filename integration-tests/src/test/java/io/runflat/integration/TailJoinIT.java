@@ -56,10 +56,7 @@ class TailJoinIT {
         cluster.killNode(WIPED_BROKER_ID);
         cluster.wipeDisk(WIPED_BROKER_ID);
         cluster.startNode(WIPED_BROKER_ID);
-        assertThat(Waits.waitUntil(
-                        JavaClients.TIMEOUT,
-                        () -> cluster.readLog(WIPED_BROKER_ID).contains("Backfilling 1 replicas")))
-                .isTrue();
+        waitForLog(WIPED_BROKER_ID, "Backfilling 1 replicas");
     }
 
     @AfterEach
@@ -71,13 +68,10 @@ class TailJoinIT {
     @Test
     void wipedBrokerHidesAStallWhileItBackfillsAndThenServesAllRecords() throws Exception {
         // Only the wiped broker's disk can supply the second durable copy.
-        for (int stalledBrokerId : List.of(2, 3)) {
-            cluster.writeFaults(stalledBrokerId, Map.of("disk", "stall-writes"));
-            for (int round = 0; round < 20; round++) {
-                topic.appendValues(10, 0);
-            }
-            cluster.clearFaults(stalledBrokerId);
-        }
+        cluster.writeFaults(3, Map.of("disk", "stall-writes"));
+        waitForLog(3, "Injecting Faults");
+        topic.appendValues(100, 0);
+        cluster.clearFaults(3);
 
         JsonObject backfill = commands.runCommand(DEGRADED_EXIT_CODE, "cluster", "status")
                 .getAsJsonArray("backfills")
@@ -110,6 +104,12 @@ class TailJoinIT {
         topic.appendValues(100, 0);
         topic.assertLogHasAcknowledgedValues();
         assertThat(cluster.isRunning(2)).isFalse();
+    }
+
+    private void waitForLog(int brokerId, String text) {
+        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> cluster.readLog(brokerId).contains(text)))
+                .as("the log of broker %d contains '%s'", brokerId, text)
+                .isTrue();
     }
 
     private long describeOffsetLag() throws ExecutionException, InterruptedException {

@@ -1,5 +1,8 @@
 package io.runflat.replication;
 
+import io.runflat.metadata.security.SecurityImage;
+import io.runflat.metadata.BrokerOverrides;
+import io.runflat.metadata.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.EventLoop;
@@ -54,6 +57,7 @@ final class TestCluster implements ControllerChannel {
     int recoveryMinInsyncReplicas = 2;
     int handoverTarget = PartitionInfo.NO_BROKER;
     int forcedElectionEpoch = -1;
+    int clusterVersion = ClusterVersion.LATEST;
     boolean topicDeleted;
 
     private final List<TestBroker> brokers = IntStream.rangeClosed(1, 4)
@@ -168,7 +172,7 @@ final class TestCluster implements ControllerChannel {
                 version,
                 brokerInfos,
                 new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.id(), topic)),
-                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)));
+                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)), SecurityImage.EMPTY, BrokerOverrides.EMPTY, clusterVersion);
     }
 
     @Override

@@ -1,5 +1,15 @@
 package io.runflat.cli.operator;
 
+import io.runflat.replication.status.BackfillProgress;
+import io.runflat.replication.status.BrokerStatus;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.cli.operator.ClusterReport.Health;
@@ -36,6 +46,25 @@ class ClusterReportTest {
         assertThat(createReport(Map.of(1, broker)).describeHealth())
                 .startsWith("DEGRADED")
                 .endsWith("broker 1 is demoted for SLOW_NETWORK");
+    }
+
+    @Test
+    void showsThePathOfAnUnhealthyDirectoryAndTheProgressOfABackfill() {
+        DirectoryId directoryId = new DirectoryId(5);
+        var directory = new BrokerInfo.Directory(directoryId, DirectoryHealth.DEGRADED, 0, null);
+        var broker = new BrokerInfo(1, 1, null, Map.of(), new Endpoint("broker", 9093), 1, List.of(directory), false, false);
+        var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT, List.of());
+        var status = new BrokerStatus(
+                List.of(new BrokerStatus.Directory(directoryId, "/data/disk2")),
+                new BackfillProgress(List.of(new BackfillProgress.Replica(new PartitionId(topic.id(), 3), 450L << 30)), 100 << 20));
+        ClusterImage image = new ClusterImage(1, 1, new TreeMap<>(Map.of(1, broker)), new TreeMap<>(Map.of(topic.id(), topic)), new TreeMap<>(Map.of(topic.name(), topic)));
+        StringWriter text = new StringWriter();
+
+        ClusterReport.createReport("test", image, List.of(), Map.of(1, status)).printText(new PrintWriter(text, true));
+
+        assertThat(text.toString())
+                .contains("degraded(/data/disk2)", "events-3 on broker 1: 450.0 GiB left")
+                .containsPattern("450.0 GiB +100.0 MiB/s +1:16:48");
     }
 
     private static BrokerInfo createBroker(boolean isFenced) {
