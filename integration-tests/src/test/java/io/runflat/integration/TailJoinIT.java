@@ -107,7 +107,8 @@ class TailJoinIT {
     }
 
     private void waitForLog(int brokerId, String text) {
-        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> cluster.readLog(brokerId).contains(text)))
+        assertThat(Waits.waitUntil(
+                        JavaClients.TIMEOUT, () -> cluster.readLog(brokerId).contains(text)))
                 .as("the log of broker %d contains '%s'", brokerId, text)
                 .isTrue();
     }

@@ -107,8 +107,10 @@ class TailJoinTest {
         third.start();
         cluster.sendImage();
         cluster.waitUntil(() -> {
-            assertThat(third.getPartition() == null || listAbsentRanges(third).isEmpty()).isTrue();
-            return !cluster.proposals.isEmpty() && cluster.proposals.getLast().isr().contains(3);
+            assertThat(third.getPartition() == null || listAbsentRanges(third).isEmpty())
+                    .isTrue();
+            return !cluster.proposals.isEmpty()
+                    && cluster.proposals.getLast().isr().contains(3);
         });
 
         assertThat(cluster.proposals.getLast().incompleteReplicas()).isNull();
@@ -201,6 +203,26 @@ class TailJoinTest {
         cluster.scheduler.runForMs(1_000);
         cluster.publishImage();
         cluster.waitUntil(() -> cluster.proposals.getLast().action() == Action.RELEASE_REPLICAS);
+    }
+
+    @Test
+    void releaseWaitsUntilTheRemainingCopiesAreDurable() {
+        third.start();
+        cluster.publishImage();
+        cluster.waitUntil(() -> third.getLog().getDurableOffset() == RECORD_COUNT);
+        cluster.commitIsr(1, 2, 3);
+        third.setDiskStalled(true);
+        cluster.commitValues(RECORD_COUNT);
+        cluster.replicas = List.of(1, 3, 2);
+        cluster.substitutes = List.of(new Substitute(2, 3, Role.RETIRING));
+        cluster.proposals.clear();
+        cluster.commitIsr(1, 3);
+        cluster.scheduler.runForMs(200);
+        assertThat(cluster.proposals).isEmpty();
+
+        third.setDiskStalled(false);
+
+        assertThat(cluster.waitForProposal().action()).isEqualTo(Action.RELEASE_REPLICAS);
     }
 
     @Test

@@ -1,8 +1,5 @@
 package io.runflat.replication;
 
-import io.runflat.metadata.security.SecurityImage;
-import io.runflat.metadata.BrokerOverrides;
-import io.runflat.metadata.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.EventLoop;
@@ -15,11 +12,14 @@ import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.metadata.security.SecurityImage;
 import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.network.SimulatedNetwork;
@@ -172,7 +172,10 @@ final class TestCluster implements ControllerChannel {
                 version,
                 brokerInfos,
                 new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.id(), topic)),
-                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)), SecurityImage.EMPTY, BrokerOverrides.EMPTY, clusterVersion);
+                new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)),
+                SecurityImage.EMPTY,
+                BrokerOverrides.EMPTY,
+                clusterVersion);
     }
 
     @Override

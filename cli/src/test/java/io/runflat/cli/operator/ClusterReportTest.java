@@ -1,22 +1,22 @@
 package io.runflat.cli.operator;
 
-import io.runflat.replication.status.BackfillProgress;
-import io.runflat.replication.status.BrokerStatus;
-import io.runflat.metadata.TopicConfig;
-import io.runflat.metadata.TopicInfo;
-import io.runflat.common.PartitionId;
-import io.runflat.common.TopicId;
-import io.runflat.common.DirectoryHealth;
-import io.runflat.common.DirectoryId;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.cli.operator.ClusterReport.Health;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.status.BackfillProgress;
+import io.runflat.replication.status.BrokerStatus;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,12 +52,19 @@ class ClusterReportTest {
     void showsThePathOfAnUnhealthyDirectoryAndTheProgressOfABackfill() {
         DirectoryId directoryId = new DirectoryId(5);
         var directory = new BrokerInfo.Directory(directoryId, DirectoryHealth.DEGRADED, 0, null);
-        var broker = new BrokerInfo(1, 1, null, Map.of(), new Endpoint("broker", 9093), 1, List.of(directory), false, false);
+        var broker =
+                new BrokerInfo(1, 1, null, Map.of(), new Endpoint("broker", 9093), 1, List.of(directory), false, false);
         var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT, List.of());
         var status = new BrokerStatus(
                 List.of(new BrokerStatus.Directory(directoryId, "/data/disk2")),
-                new BackfillProgress(List.of(new BackfillProgress.Replica(new PartitionId(topic.id(), 3), 450L << 30)), 100 << 20));
-        ClusterImage image = new ClusterImage(1, 1, new TreeMap<>(Map.of(1, broker)), new TreeMap<>(Map.of(topic.id(), topic)), new TreeMap<>(Map.of(topic.name(), topic)));
+                new BackfillProgress(
+                        List.of(new BackfillProgress.Replica(new PartitionId(topic.id(), 3), 450L << 30)), 100 << 20));
+        ClusterImage image = new ClusterImage(
+                1,
+                1,
+                new TreeMap<>(Map.of(1, broker)),
+                new TreeMap<>(Map.of(topic.id(), topic)),
+                new TreeMap<>(Map.of(topic.name(), topic)));
         StringWriter text = new StringWriter();
 
         ClusterReport.createReport("test", image, List.of(), Map.of(1, status)).printText(new PrintWriter(text, true));

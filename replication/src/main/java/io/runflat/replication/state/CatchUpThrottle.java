@@ -27,7 +27,7 @@ public final class CatchUpThrottle {
                 overrides.getRate(brokerId, rateSetting),
                 overrides.getRate(brokerId, BrokerSetting.REASSIGNMENT_THROTTLED_RATE));
         long nowNanos = clock.getMonotonicNanos();
-        bucket.setRate(bytesPerSecond, BURST_SECONDS * bytesPerSecond, nowNanos);
+        bucket.setRate((double) bytesPerSecond, BURST_SECONDS * (double) bytesPerSecond, nowNanos);
         return bucket.tryConsumeTokens((double) byteCount, nowNanos);
     }
 
