@@ -71,7 +71,16 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
 
         /** Each checkpoint copies all uncommitted data, so that stays below half of what the WAL takes between two. */
         public long getUncommittedLimitBytes() {
-            return (long) (CHECKPOINT_FRACTION / 2 * Math.min(maxFileCount, MAX_NORMAL_FILE_COUNT) * fileBytes);
+            return getCheckpointIntervalBytes() / 2;
+        }
+
+        /** The uncompressed data after which a checkpoint starts however well it compressed, which bounds a restart's replay. */
+        public long getMaxReplayBytes() {
+            return 3 * getCheckpointIntervalBytes();
+        }
+
+        private long getCheckpointIntervalBytes() {
+            return (long) (CHECKPOINT_FRACTION * Math.min(maxFileCount, MAX_NORMAL_FILE_COUNT) * fileBytes);
         }
     }
 
@@ -79,11 +88,12 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      * @param ioBytes the largest single read or write, and the largest read-ahead
      * @param flushRunBytes a log with this much committed data in memory is flushed
      * @param relogLimitBytes a checkpoint copies less committed data than this instead of syncing a segment for it
+     * @param maxFileSyncCount a checkpoint with more segments to sync syncs the whole volume once, where that is supported
      * @param indexIntervalBytes the distance between index entries in new segments
      * @param reservedDiskBytes the free space below which the directory is full
      */
     public record Segments(
-            int ioBytes, int flushRunBytes, int relogLimitBytes, int indexIntervalBytes, long reservedDiskBytes) {
+            int ioBytes, int flushRunBytes, int relogLimitBytes, int maxFileSyncCount, int indexIntervalBytes, long reservedDiskBytes) {
         public Segments {
             requireBlockMultiple("ioBytes", ioBytes);
             requireAtLeast("flushRunBytes", flushRunBytes, 1);
@@ -170,7 +180,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
                         DEFAULT_MAX_PRODUCER_COUNT,
                         0),
                 new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
-                new Segments(MIB, 2 * MIB, 32 * KIB, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
+                new Segments(MIB, 2 * MIB, 32 * KIB, 1_024, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
                 new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
                 new Timing(100, 1_000, TimeUnit.MINUTES.toMillis(10), 2_500, 10_000, TimeUnit.DAYS.toMillis(1)),
                 Scrub.DEFAULT);
@@ -181,7 +191,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
         return new StorageConfig(
                 new Memory(128 * KIB, 256, 2 * KIB, DEFAULT_MAX_PRODUCER_COUNT, 0),
                 new Wal(64 * KIB, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
-                new Segments(8 * KIB, 4 * KIB, KIB, 2 * KIB, 64 * KIB),
+                new Segments(8 * KIB, 4 * KIB, KIB, 4, 2 * KIB, 64 * KIB),
                 new Sharing(KIB, 0.2, 2, 128 * KIB),
                 new Timing(100, 500, 5_000, 2_500, 3_000, TimeUnit.DAYS.toMillis(1)),
                 Scrub.DISABLED);

@@ -139,7 +139,7 @@ final class ResourceUsageTest {
         storage.config = new StorageConfig(
                 config.memory(),
                 config.wal(),
-                new StorageConfig.Segments(ioBytes, 256 * 1024, 1024, 2 * 1024, 64 * 1024),
+                new StorageConfig.Segments(ioBytes, 256 * 1024, 1024, 4, 2 * 1024, 64 * 1024),
                 new StorageConfig.Sharing(1024, 0.2, 1_000, 1 << 30),
                 config.timing(),
                 config.scrub());

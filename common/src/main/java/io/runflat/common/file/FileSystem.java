@@ -59,6 +59,14 @@ public interface FileSystem {
         }
     }
 
+    /**
+     * Makes all writes to the files of the volume that has {@code directory} durable. Returns false, without any effect, where
+     * that is not supported. It never raises {@link DiskFullException}, because a failed sync must not be retried.
+     */
+    default boolean trySyncVolume(Path directory) throws IOException {
+        return false;
+    }
+
     long getUsableBytes(Path directory) throws IOException;
 
     long getTotalBytes(Path directory) throws IOException;

@@ -53,6 +53,11 @@ public abstract class ForwardingFileSystem implements FileSystem {
     }
 
     @Override
+    public boolean trySyncVolume(Path directory) throws IOException {
+ return delegate.trySyncVolume(directory);
+}
+
+    @Override
     public long getUsableBytes(Path directory) throws IOException {
         return delegate.getUsableBytes(directory);
     }

@@ -62,6 +62,12 @@ record FaultyFileSystem(FileSystem delegate, FaultyDisk disk) implements FileSys
     }
 
     @Override
+    public boolean trySyncVolume(Path directory) throws IOException {
+ disk.admitMetadataWrite();
+ return delegate.trySyncVolume(directory);
+}
+
+    @Override
     public long getUsableBytes(Path directory) throws IOException {
         return disk.isFull() ? 0 : delegate.getUsableBytes(directory);
     }

@@ -43,6 +43,7 @@ public final class Checkpointer {
     private @Nullable Attempt attempt;
     private boolean requested;
     private long lastSizeBytes;
+    private long coveredEntryBytes;
 
     public Checkpointer(
             DirectoryServices services,
@@ -68,6 +69,7 @@ public final class Checkpointer {
     public void startCheckpointIfNeeded() throws IOException {
         if (attempt == null
                 && (requested
+ || services.walWriter().getWrittenEntryBytes() - coveredEntryBytes > context.config().wal().getMaxReplayBytes()
                         || services.walFiles().needsCheckpoint(context.status().isFull()))) {
             Attempt started = new Attempt(services.walWriter().getCursor(), new CheckpointWriter(context, staging));
             attempt = started;
@@ -87,6 +89,7 @@ public final class Checkpointer {
     private final class Attempt implements ImageCollector.ImageSink {
         private final WalCursor replayStart;
         private final CheckpointWriter writer;
+        private final long startEntryBytes = services.walWriter().getWrittenEntryBytes();
         private final long startMs = context.clock().getMonotonicMs();
         /** At most one per shard. They are written one after the other, because a log's records are consecutive. */
         private final Queue<ImageGroup> queuedGroups = new ArrayDeque<>();
@@ -136,10 +139,12 @@ public final class Checkpointer {
         public void completeShard() {
             background.submitTask(0, () -> {
                 if (++completedShardCount == stores.size()) {
-                    List<Path> files = services.segmentFiles().getUnsyncedFiles();
-                    fileCount = files.size();
+fileCount = services.segmentFiles().getUnsyncedFiles().size();
                     syncStartMs = context.clock().getMonotonicMs();
-                    syncNextSegments(files.stream()
+                    if (!aborted && fileCount > context.config().segments().maxFileSyncCount()) {
+                        services.segmentFiles().trySyncVolume();
+                    }
+                    syncNextSegments(services.segmentFiles().getUnsyncedFiles().stream()
                             .gather(Gatherers.<Path>windowFixed(MAX_SYNCS_PER_TASK))
                             .iterator());
                 }
@@ -177,6 +182,7 @@ public final class Checkpointer {
                             context.clock().getMonotonicMs() - syncStartMs,
                             fileCount);
                     requested = false;
+                    coveredEntryBytes = startEntryBytes;
                     services.walFiles().releaseFilesBefore(replayStart);
                 }
             } catch (DiskFullException e) {

@@ -18,14 +18,14 @@ public final class BlockCompressor {
 
     private static final int LEVEL = 1;
     private static final int MIN_BLOCK_BYTES = 256;
-    private static final int SAMPLE_COUNT = 32;
-    private static final int SAMPLE_BYTES = 16;
+    private static final int SAMPLE_BYTES = 8 * 1024;
 
-    /** The probability that two sampled bytes are equal is 0.004 for random data, 0.016 for base64 and about 0.05 for JSON. */
-    private static final double MIN_COLLISION_PROBABILITY = 0.01;
+    /** A negative level finds repeated strings but does not entropy-code the rest. */
+    private static final int SAMPLE_LEVEL = -1;
 
     private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
             ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
+    private static final ThreadLocal<ZstdCompressCtx> SAMPLE_COMPRESSORS = ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(SAMPLE_LEVEL));
     private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
     private BlockCompressor() {}
@@ -43,17 +43,23 @@ public final class BlockCompressor {
 
     /**
      * Returns the size of the result in {@code target}, or {@link #NOT_COMPRESSED} if that would save less than an eighth or
-     * not fit. Data that looks random costs only a sample.
+     * not fit. Data without repeated strings, which includes random text, costs only a sample.
      */
     public static int compressBlock(ByteBuffer source, ByteBuffer target) {
         int length = source.remaining();
-        if (length < MIN_BLOCK_BYTES || estimateCollisionProbability(source) < MIN_COLLISION_PROBABILITY) {
+        int sampleBytes = Math.min(length, SAMPLE_BYTES);
+        ByteBuffer sample = source.slice(source.position() + (length - sampleBytes) / 2, sampleBytes);
+        if (length < MIN_BLOCK_BYTES || runCompressor(SAMPLE_COMPRESSORS.get(), sample, target) == NOT_COMPRESSED) {
             return NOT_COMPRESSED;
         }
+        return runCompressor(COMPRESSORS.get(), source, target);
+    }
+
+    private static int runCompressor(ZstdCompressCtx compressor, ByteBuffer source, ByteBuffer target) {
+        int length = source.remaining();
         try {
             int maxBytes = Math.min(target.remaining(), length - length / 8);
-            return COMPRESSORS
-                    .get()
+            return compressor
                     .compressDirectByteBuffer(target, target.position(), maxBytes, source, source.position(), length);
         } catch (ZstdException e) {
             if (e.getErrorCode() != Zstd.errDstSizeTooSmall()) {
@@ -79,23 +85,5 @@ public final class BlockCompressor {
         } catch (ZstdException e) {
             return false;
         }
-    }
-
-    /** The samples are at irregular distances, so that no record size aligns them all with headers or all with values. */
-    private static double estimateCollisionProbability(ByteBuffer source) {
-        int sampleCount = Math.min(SAMPLE_COUNT, source.remaining() / SAMPLE_BYTES);
-        int stride = source.remaining() / sampleCount;
-        int[] counts = new int[256];
-        int collisionCount = 0;
-        for (int sample = 0; sample < sampleCount; sample++) {
-            int start = source.position()
-                    + sample * stride
-                    + Math.floorMod(Hashing.hash(sample), stride - SAMPLE_BYTES + 1);
-            for (int index = start; index < start + SAMPLE_BYTES; index++) {
-                collisionCount += counts[Byte.toUnsignedInt(source.get(index))]++;
-            }
-        }
-        int byteCount = sampleCount * SAMPLE_BYTES;
-        return 2.0 * collisionCount / (byteCount * (byteCount - 1.0));
     }
 }

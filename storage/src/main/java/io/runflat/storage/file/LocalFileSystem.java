@@ -207,6 +207,21 @@ public final class LocalFileSystem implements FileSystem {
         }
     }
 
+    /** Only ext4 and XFS are known to make {@code syncfs} as durable as {@code fsync}; FUSE, for one, ignores it. */
+    @Override
+    public boolean trySyncVolume(Path directory) throws IOException {
+        return List.of("ext4", "xfs").contains(findVolumeType(directory)) && LinuxCalls.trySyncVolume(directory);
+    }
+
+    /** The JDK reads the mount table, which can fail without any fault of the disk. */
+    private static String findVolumeType(Path directory) {
+        try {
+            return Files.getFileStore(directory).type();
+        } catch (IOException e) {
+            return "unknown";
+        }
+    }
+
     @Override
     public long getUsableBytes(Path directory) {
         // One statvfs call; Files.getFileStore would also parse the mount table.

@@ -1,5 +1,6 @@
 package io.runflat.storage.memory;
 
+import io.runflat.storage.file.LinuxCalls;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -51,7 +52,7 @@ public final class PageAllocator extends AbstractByteBufAllocator
 
     @Override
     protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-        ByteBuffer block = takeBlock(BitUtil.align(Math.max(1, initialCapacity), NativePages.PAGE_BYTES));
+        ByteBuffer block = takeBlock(BitUtil.align(Math.max(1, initialCapacity), LinuxCalls.PAGE_BYTES));
         return new UnpooledUnsafeDirectByteBuf(this, block.slice(0, initialCapacity), initialCapacity) {
             @Override
             protected void deallocate() {
@@ -97,7 +98,7 @@ public final class PageAllocator extends AbstractByteBufAllocator
             return free.released.removeLast();
         }
         if (region.remaining() < sizeBytes) {
-            region = NativePages.mapRegion(Math.max(sizeBytes, REGION_BYTES));
+            region = LinuxCalls.mapRegion(Math.max(sizeBytes, REGION_BYTES));
         }
         ByteBuffer block = region.slice(region.position(), sizeBytes);
         region.position(region.position() + sizeBytes);
@@ -113,7 +114,7 @@ public final class PageAllocator extends AbstractByteBufAllocator
             FreeBlocks largest = Collections.max(
                     freeBlocksBySize.values(), Comparator.comparingLong(PageAllocator::countResidentBytes));
             ByteBuffer oldest = largest.resident.removeFirst();
-            NativePages.releasePages(oldest);
+            LinuxCalls.releasePages(oldest);
             spareBytes -= oldest.capacity();
             largest.released.add(oldest);
         }

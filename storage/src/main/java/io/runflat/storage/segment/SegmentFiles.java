@@ -1,5 +1,6 @@
 package io.runflat.storage.segment;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
@@ -115,6 +116,15 @@ public final class SegmentFiles {
         }
         if (!paths.isEmpty()) {
             context.scheduler().recordSyncs(paths.size());
+        }
+    }
+
+    /** Syncs all files in one operation, or none if the file system cannot. */
+    public void trySyncVolume() throws IOException {
+        if (context.fileSystem().trySyncVolume(getDirectory(context))) {
+            CodeProbes.recordHit("storage.volume_synced");
+            unsyncedFiles.clear();
+            context.scheduler().recordSyncs(1);
         }
     }
 

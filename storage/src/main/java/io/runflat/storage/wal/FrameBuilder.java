@@ -1,5 +1,8 @@
 package io.runflat.storage.wal;
 
+import io.runflat.common.file.FileSystem;
+import io.runflat.common.CodeProbes;
+import io.runflat.storage.file.BlockCompressor;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
 import io.runflat.storage.file.FormatVersion;
@@ -23,6 +26,7 @@ final class FrameBuilder {
     private final Map<WalSubmitter, Integer> completedCounts = new LinkedHashMap<>();
     private final List<LargeBatch> largeBatches = new ArrayList<>();
     private final ByteBuffer frame;
+    private final ByteBuffer compressedFrame;
     private int largeBatchBytes;
     private int nextEntryIndex;
     private int copiedPayloadBytes = HEADER_NOT_WRITTEN;
@@ -32,6 +36,7 @@ final class FrameBuilder {
 
     FrameBuilder(int maxFrameBytes) {
         frame = Blocks.allocateBuffer(maxFrameBytes);
+        compressedFrame = Blocks.allocateBuffer(maxFrameBytes);
     }
 
     void enqueueEntries(WalSubmitter submitter, List<WalEntry> entries) {
@@ -77,24 +82,49 @@ final class FrameBuilder {
         }
     }
 
-    /** Adds the header and returns the frame's blocks. */
-    ByteBuffer sealFrame(long sequence, long metadataVersion, long salt) {
-        int payloadBytes = frame.position() - FrameHeader.SIZE;
-        int checksum = Checksums.computeChecksum(sequence, frame, FrameHeader.SIZE, payloadBytes);
-        // One write is in flight at a time, so the previous frame is durable.
-        FrameHeader header = new FrameHeader(
-                FormatVersion.CURRENT,
-                sequence,
-                sequence - 1,
-                metadataVersion,
-                payloadBytes,
-                continuationBytes,
-                checksum);
-        header.encodeHeader(frame, salt);
-        return frame.slice(0, header.getFrameBytes());
+    /** The uncompressed size of the last frame's payload. */
+    int getEntryBytes() {
+        return frame.position() - FrameHeader.SIZE;
     }
 
-    /** The size of the large batches that the last frame contains in one piece. */
+    /** Compresses the frame if that pays, adds the header and returns the frame's blocks. */
+    ByteBuffer sealFrame(long sequence, long metadataVersion, long salt) {
+        boolean isCompressed = compressFrame();
+        ByteBuffer sealed = isCompressed ? compressedFrame : frame;
+        int payloadBytes = sealed.position() - FrameHeader.SIZE;
+        int checksum = Checksums.computeChecksum(sequence, sealed, FrameHeader.SIZE, payloadBytes);
+        // One write is in flight at a time, so the previous frame is durable.
+        FrameHeader header = new FrameHeader(
+                FormatVersion.CURRENT, isCompressed, sequence, sequence - 1, metadataVersion, payloadBytes, continuationBytes, checksum);
+        header.encodeHeader(sealed, salt);
+        return sealed.slice(0, header.getFrameBytes());
+    }
+
+    /**
+     * The result must save a block. No segment can refer to the large batches of a compressed frame, so it must also pay for
+     * their second write, which is assumed to compress as well as the first.
+     */
+    private boolean compressFrame() {
+        int entryBytes = getEntryBytes();
+        int startIndex = FrameHeader.SIZE + Integer.BYTES;
+        long maxBytes = Blocks.alignUp(frame.position()) - FileSystem.BLOCK_SIZE - startIndex;
+        if (maxBytes <= 0) {
+            return false;
+        }
+        maxBytes = Math.min(maxBytes, (long) entryBytes * entryBytes / (entryBytes + largeBatchBytes));
+        int sizeBytes = BlockCompressor.compressBlock(
+                frame.slice(FrameHeader.SIZE, entryBytes), compressedFrame.slice(startIndex, (int) maxBytes));
+        if (sizeBytes == BlockCompressor.NOT_COMPRESSED) {
+            return false;
+        }
+        CodeProbes.recordHit("storage.frame_compressed");
+        compressedFrame.putInt(FrameHeader.SIZE, entryBytes).position(startIndex + sizeBytes);
+        largeBatches.clear();
+        largeBatchBytes = 0;
+        return true;
+    }
+
+    /** The size of the large batches that the last frame contains uncompressed and in one piece. */
     int getLargeBatchBytes() {
         return largeBatchBytes;
     }

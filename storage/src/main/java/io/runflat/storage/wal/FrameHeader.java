@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  * record content can pass for a header.
  *
  * @param syncedSequence all frames up to this one were durable before this frame was written
- * @param continuationBytes the leading payload bytes that belong to an entry from an earlier frame
+ * @param isCompressed whether the payload is the size of the entries and a zstd block. The magic number tells
+ * @param payloadBytes the stored size, which the payload checksum covers
+ * @param continuationBytes the leading uncompressed bytes that belong to an entry from an earlier frame
  */
 record FrameHeader(
         int formatVersion,
+        boolean isCompressed,
         long sequence,
         long syncedSequence,
         long metadataVersion,
@@ -25,21 +28,23 @@ record FrameHeader(
     static final int SIZE = 48;
 
     /** Starts a new file, which tells it from a file with a damaged first block. Real sequences start at 1. */
-    static final FrameHeader UNUSED_FILE = new FrameHeader(FormatVersion.CURRENT, 0, 0, 0, 0, 0, 0);
+    static final FrameHeader UNUSED_FILE = new FrameHeader(FormatVersion.CURRENT, false, 0, 0, 0, 0, 0, 0);
 
     private static final int MAGIC = 0x5246574C; // "RFWL"
+    private static final int COMPRESSED_MAGIC = 0x5246575A; // "RFWZ"
     private static final int CHECKSUM_INDEX = SIZE - Integer.BYTES;
 
     /** Returns null unless an intact header starts at {@code index}. */
     static @Nullable FrameHeader decodeHeader(ByteBuffer buffer, int index, long salt) {
-        if (buffer.getInt(index) != MAGIC
+        int magic = buffer.getInt(index);
+        if ((magic != MAGIC && magic != COMPRESSED_MAGIC)
                 || !FormatVersion.isSupported(buffer.getInt(index + Integer.BYTES))
                 || buffer.getInt(index + CHECKSUM_INDEX) != computeChecksum(salt, buffer, index, CHECKSUM_INDEX)) {
             return null;
         }
         ByteBuffer input = buffer.slice(index, SIZE).position(Integer.BYTES);
         return new FrameHeader(
-                input.getInt(),
+                input.getInt(), magic == COMPRESSED_MAGIC,
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),
@@ -50,7 +55,7 @@ record FrameHeader(
 
     void encodeHeader(ByteBuffer frame, long salt) {
         frame.slice(0, SIZE)
-                .putInt(MAGIC)
+                .putInt(isCompressed ? COMPRESSED_MAGIC : MAGIC)
                 .putInt(formatVersion)
                 .putLong(sequence)
                 .putLong(syncedSequence)

@@ -1,5 +1,6 @@
 package io.runflat.storage.wal;
 
+import io.runflat.storage.file.BlockCompressor;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 
@@ -33,6 +34,7 @@ public final class WalRecovery {
     private final List<WalFile> liveFiles = new ArrayList<>();
     private final List<Path> unusableFiles = new ArrayList<>();
     private ByteBuffer content = Blocks.allocateBuffer(BLOCK_SIZE);
+    private ByteBuffer decompressed = Blocks.allocateBuffer(BLOCK_SIZE);
     private WalCursor cursor = WalCursor.beforeAnyFile(1);
     private long metadataVersion;
     private int nextFileIndex;
@@ -189,14 +191,26 @@ public final class WalRecovery {
                 CodeProbes.recordHit("storage.torn_tail");
                 return;
             }
-            decoder.decodePayload(
-                    content.slice(next.position() + FrameHeader.SIZE, header.payloadBytes()),
+            ByteBuffer payload = content.slice(next.position() + FrameHeader.SIZE, header.payloadBytes());
+            decoder.decodePayload(header.isCompressed() ? decompressPayload(payload, start.file()) : payload,
                     header.continuationBytes(),
                     header.formatVersion());
             metadataVersion = Math.max(metadataVersion, header.metadataVersion());
             next = next.skipFrame(header.getFrameBytes());
             cursor = next;
         }
+    }
+
+    /** The entries of a frame fit into its file even without compression. */
+    private ByteBuffer decompressPayload(ByteBuffer payload, WalFile file) {
+        int entryBytes = payload.getInt();
+        checkFormat(entryBytes > 0 && entryBytes <= file.sizeBytes(), "Invalid size of a compressed frame", entryBytes, file);
+        if (decompressed.capacity() < entryBytes) {
+            decompressed = Blocks.allocateBuffer((int) Blocks.alignUp(Math.max(entryBytes, 2L * decompressed.capacity())));
+        }
+        ByteBuffer entries = decompressed.slice(0, entryBytes);
+        checkFormat(BlockCompressor.decompressBlock(payload, entries), "Invalid compressed frame", file);
+        return entries;
     }
 
     /** Looks for a header which states that the first missing frame was synced. */

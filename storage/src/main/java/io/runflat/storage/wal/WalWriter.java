@@ -36,6 +36,7 @@ public final class WalWriter {
     private @Nullable FileHandle openFile;
     private long largeBatchBytesInFile;
     private volatile WalCursor cursor;
+    private final AtomicLong writtenEntryBytes = new AtomicLong();
     private volatile long durableMetadataVersion;
     private volatile boolean lastFrameHasMutation;
 
@@ -63,6 +64,11 @@ public final class WalWriter {
     /** The location of the next frame. All earlier frames are durable. */
     public WalCursor getCursor() {
         return cursor;
+    }
+
+    /** The uncompressed size of all frames since the directory was opened. */
+    public long getWrittenEntryBytes() {
+        return writtenEntryBytes.get();
     }
 
     public void recordMetadataVersion(long version) {
@@ -187,6 +193,7 @@ public final class WalWriter {
                     intervalNanos,
                     SHARED_INTERVAL_FACTOR * context.config().wal().minCommitIntervalNanos());
         }
+        writtenEntryBytes.addAndGet(builder.getEntryBytes());
         largeBatchBytesInFile += builder.getLargeBatchBytes();
         cursor = cursor.skipFrame(frame.capacity());
         durableMetadataVersion = metadataVersion;

@@ -1,5 +1,7 @@
 package io.runflat.storage.file;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -34,20 +36,22 @@ final class BlockCompressorTest {
                 .isFalse();
     }
 
-    @Test
-    void leavesTheTargetUntouchedForRandomData() {
+    @ParameterizedTest
+    @ValueSource(ints = {16, 256})
+    void compressesOnlyASampleOfRandomTextOrBytes(int symbolCount) {
         while (source.hasRemaining()) {
-            source.putLong(random.nextLong());
+            source.put((byte) ('0' + random.nextInt(symbolCount)));
         }
 
         assertThat(BlockCompressor.compressBlock(source.flip(), compressed)).isEqualTo(BlockCompressor.NOT_COMPRESSED);
-        assertThat(compressed).isEqualTo(ByteBuffer.allocate(BLOCK_BYTES));
+        assertThat(compressed.position(8 * 1024)).isEqualTo(ByteBuffer.allocate(compressed.remaining()));
     }
 
     @Test
     void declinesASavingBelowAnEighth() {
         while (source.hasRemaining()) {
-            source.put(random.nextInt(8) == 0 ? 0 : (byte) random.nextInt());
+            boolean isSampled = Math.abs(source.position() - BLOCK_BYTES / 2) < 2_000;
+            source.putLong(isSampled ? 0 : random.nextLong());
         }
 
         assertThat(BlockCompressor.compressBlock(source.flip(), compressed)).isEqualTo(BlockCompressor.NOT_COMPRESSED);

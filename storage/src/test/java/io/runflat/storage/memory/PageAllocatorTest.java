@@ -1,5 +1,6 @@
 package io.runflat.storage.memory;
 
+import io.runflat.storage.file.LinuxCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.condition.OS;
 class PageAllocatorTest {
     private static final int LIVE_BYTES = 32 << 20;
     private static final int SPARE_BYTES = 2 << 20;
-    private static final int PAGE_BYTES = NativePages.PAGE_BYTES;
+    private static final int PAGE_BYTES = LinuxCalls.PAGE_BYTES;
 
     private final ByteBufAllocator allocator = PageAllocator.createAllocator(SPARE_BYTES);
 

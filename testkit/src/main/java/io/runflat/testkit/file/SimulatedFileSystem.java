@@ -108,6 +108,15 @@ public final class SimulatedFileSystem implements FileSystem {
     }
 
     @Override
+    public boolean trySyncVolume(Path directory) throws IOException {
+        faults.checkOperation(Operation.SYNC, directory.toString());
+        for (Path file : listFiles()) {
+            getFile(file).syncRange(0, Long.MAX_VALUE, durabilityListener);
+        }
+        return true;
+    }
+
+    @Override
     public long getUsableBytes(Path directory) {
         return getFreeBytes();
     }

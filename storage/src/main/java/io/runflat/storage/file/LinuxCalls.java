@@ -1,5 +1,9 @@
-package io.runflat.storage.memory;
+package io.runflat.storage.file;
 
+import java.nio.file.Path;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -9,9 +13,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 
-/** Anonymous memory from the Linux kernel, which can be returned page by page. Thread-safe. */
+/** The system calls of Linux that the JDK does not offer. Thread-safe. */
 @SuppressWarnings("restricted") // The launcher enables native access.
-final class NativePages {
+public final class LinuxCalls {
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
     private static final int MADV_DONTNEED = 4;
@@ -21,12 +25,17 @@ final class NativePages {
     private static final MethodHandle MADVISE =
             linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-    static final int PAGE_BYTES = (int) callFunction(linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)));
+    private static final int O_RDONLY_CLOEXEC = 0x80000;
+    private static final MethodHandle OPEN = linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle SYNCFS = linkFunction("syncfs", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
-    private NativePages() {}
+    public static final int PAGE_BYTES = (int) callFunction(linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)));
+
+    private LinuxCalls() {}
 
     /** Reserves addresses for the life of the process. A page takes memory from its first write. */
-    static ByteBuffer mapRegion(int sizeBytes) {
+    public static ByteBuffer mapRegion(int sizeBytes) {
         long address = (long)
                 callFunction(MMAP, 0L, (long) sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
         if (address == -1) {
@@ -38,8 +47,25 @@ final class NativePages {
     }
 
     /** Frees the memory of {@code pages}, a page-aligned part of a region, and keeps its addresses usable. */
-    static void releasePages(ByteBuffer pages) {
+    public static void releasePages(ByteBuffer pages) {
         callFunction(MADVISE, MemorySegment.ofBuffer(pages).address(), (long) pages.capacity(), MADV_DONTNEED);
+    }
+
+    /** Returns false if {@code directory} cannot be opened, as when the process is out of descriptors. */
+    static boolean trySyncVolume(Path directory) throws IOException {
+        int descriptor;
+        try (Arena arena = Arena.ofConfined()) {
+            descriptor = (int) callFunction(OPEN, arena.allocateFrom(directory.toString()), O_RDONLY_CLOEXEC);
+        }
+        if (descriptor < 0) {
+            return false;
+        }
+        int result = (int) callFunction(SYNCFS, descriptor);
+        callFunction(CLOSE, descriptor);
+        if (result != 0) {
+            throw new IOException("syncfs of the volume of " + directory + " failed");
+        }
+        return true;
     }
 
     private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
