@@ -1,5 +1,7 @@
 package io.runflat.server.process;
 
+import io.runflat.storage.memory.PageAllocator;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.Clock;
@@ -39,6 +41,7 @@ final class BrokerProcess extends NodeProcess {
     private final BrokerNodeConfig nodeConfig;
     private final NettyEventLoop controlLoop = startMonitoredLoop("control");
     private final List<NettyEventLoop> shardLoops;
+    private final ByteBufAllocator logAllocator;
     private volatile @Nullable Components components;
 
     private record Components(BrokerNode node, KafkaServer kafkaServer) {}
@@ -46,6 +49,7 @@ final class BrokerProcess extends NodeProcess {
     BrokerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
         super(config, fatalErrorHandler);
         nodeConfig = config.createBrokerNodeConfig();
+        logAllocator = PageAllocator.createAllocator(config.createStorageConfig(0).memory().budgetBytes() / 16 * config.getDirectories().size());
         shardLoops = IntStream.range(0, nodeConfig.identity().shardCount())
                 .mapToObj(index -> startMonitoredLoop("shard-" + index))
                 .toList();
@@ -64,7 +68,7 @@ final class BrokerProcess extends NodeProcess {
         node.getLifecycle().getPeerMonitor().setSilentPeerListener(kafkaServer::promptMetadataRefresh);
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
-            metrics.addAllocator("log", PooledByteBufAllocator.DEFAULT);
+            metrics.addAllocator("log", logAllocator);
             metrics.addBroker(node, kafkaServer);
         });
         ConnectionCounter connections =
@@ -118,7 +122,7 @@ final class BrokerProcess extends NodeProcess {
                         .toList(),
                 transport,
                 new SplittableRandom(),
-                PooledByteBufAllocator.DEFAULT,
+                logAllocator,
                 this::decorateChannel,
                 fatalErrorHandler);
         try {
