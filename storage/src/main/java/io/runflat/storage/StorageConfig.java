@@ -93,7 +93,12 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      * @param reservedDiskBytes the free space below which the directory is full
      */
     public record Segments(
-            int ioBytes, int flushRunBytes, int relogLimitBytes, int maxFileSyncCount, int indexIntervalBytes, long reservedDiskBytes) {
+            int ioBytes,
+            int flushRunBytes,
+            int relogLimitBytes,
+            int maxFileSyncCount,
+            int indexIntervalBytes,
+            long reservedDiskBytes) {
         public Segments {
             requireBlockMultiple("ioBytes", ioBytes);
             requireAtLeast("flushRunBytes", flushRunBytes, 1);

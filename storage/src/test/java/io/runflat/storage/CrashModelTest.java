@@ -39,7 +39,7 @@ final class CrashModelTest {
                         "storage.incomplete_entry_dropped",
                         "storage.tail_eviction",
                         "storage.torn_tail",
-"storage.volume_synced",
+                        "storage.volume_synced",
                         "storage.wal_without_free_file",
                         "storage.write_without_space");
     }

@@ -1,21 +1,22 @@
 package io.runflat.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.runflat.common.RecordBatches;
-import io.runflat.common.file.FileSystem;
 import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WalCompressionTest {
     private final SimulatedStorage storage = new SimulatedStorage(1).startDirectory();
@@ -33,7 +34,8 @@ class WalCompressionTest {
             }
             storage.restartAfterPowerLoss();
 
-            assertThat(ByteBufUtil.getBytes(storage.readToEnd(storage.findLog(0), 0))).isEqualTo(ByteBufUtil.getBytes(expected));
+            assertThat(ByteBufUtil.getBytes(storage.readToEnd(storage.findLog(0), 0)))
+                    .isEqualTo(ByteBufUtil.getBytes(expected));
         }
     }
 
@@ -43,7 +45,9 @@ class WalCompressionTest {
         appendBurst(300, true);
 
         String batchEnd = expected.toString(expected.writerIndex() - 40, 40, StandardCharsets.ISO_8859_1);
-        assertThat(storage.listFiles(".wal")).isNotEmpty().noneMatch(file -> readFile(file).contains(batchEnd));
+        assertThat(storage.listFiles(".wal"))
+                .isNotEmpty()
+                .noneMatch(file -> readFile(file).contains(batchEnd));
     }
 
     private String readFile(Path path) {

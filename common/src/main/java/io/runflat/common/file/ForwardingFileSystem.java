@@ -54,8 +54,8 @@ public abstract class ForwardingFileSystem implements FileSystem {
 
     @Override
     public boolean trySyncVolume(Path directory) throws IOException {
- return delegate.trySyncVolume(directory);
-}
+        return delegate.trySyncVolume(directory);
+    }
 
     @Override
     public long getUsableBytes(Path directory) throws IOException {

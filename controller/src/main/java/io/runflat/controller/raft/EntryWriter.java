@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -80,7 +79,7 @@ final class EntryWriter {
         bytesSinceWait += entry.length;
         if (bytesSinceWait > RatisSettings.MAX_ENTRY_BYTES) {
             bytesSinceWait = 0;
-            reply = reply.copy().orTimeout(REQUEST_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            // Ratis fails the pending requests when the leadership ends.
             var _ = reply.exceptionally(_ -> null).join();
         }
         // Ratis appends or refuses before it returns. A later failure means that the leadership has ended.

@@ -63,9 +63,9 @@ record FaultyFileSystem(FileSystem delegate, FaultyDisk disk) implements FileSys
 
     @Override
     public boolean trySyncVolume(Path directory) throws IOException {
- disk.admitMetadataWrite();
- return delegate.trySyncVolume(directory);
-}
+        disk.admitMetadataWrite();
+        return delegate.trySyncVolume(directory);
+    }
 
     @Override
     public long getUsableBytes(Path directory) throws IOException {

@@ -1,8 +1,6 @@
 package io.runflat.server.process;
 
-import io.runflat.storage.memory.PageAllocator;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.Clock;
 import io.runflat.common.Endpoint;
@@ -15,6 +13,7 @@ import io.runflat.server.node.BrokerEnvironment;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.IoLoops;
+import io.runflat.storage.memory.PageAllocator;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.ThreadEventLoop;
 import io.runflat.transport.netty.UnidentifiedConnections;
@@ -49,7 +48,10 @@ final class BrokerProcess extends NodeProcess {
     BrokerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
         super(config, fatalErrorHandler);
         nodeConfig = config.createBrokerNodeConfig();
-        logAllocator = PageAllocator.createAllocator(config.createStorageConfig(0).memory().budgetBytes() / 16 * config.getDirectories().size());
+        logAllocator = PageAllocator.createAllocator(
+                config.createStorageConfig(0).memory().budgetBytes()
+                        / 16
+                        * config.getDirectories().size());
         shardLoops = IntStream.range(0, nodeConfig.identity().shardCount())
                 .mapToObj(index -> startMonitoredLoop("shard-" + index))
                 .toList();

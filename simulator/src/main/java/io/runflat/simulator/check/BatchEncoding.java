@@ -1,5 +1,6 @@
 package io.runflat.simulator.check;
 
+import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
@@ -8,6 +9,7 @@ import io.runflat.common.RecordBatches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.zip.Deflater;
@@ -28,6 +30,7 @@ final class BatchEncoding {
     private static final int TAG_SIZE = Long.BYTES + Integer.BYTES;
     private static final int LENGTH_PREFIX_SIZE = Long.BYTES + Integer.BYTES;
     private static final int LARGE_VALUE_SIZE = 260 << 10;
+    private static final int MAX_FRAME_CONTENT_SIZE = 1 << 20;
 
     /** Both copies of the ID lie within this many bytes of the records. */
     private static final int TAGGED_PREFIX_SIZE = 64;
@@ -51,6 +54,30 @@ final class BatchEncoding {
         int[] batchId = {-1};
         findBatchIds(ByteBufUtil.getBytes(buffer, index + RecordBatches.HEADER_SIZE, length), id -> batchId[0] = id);
         return batchId[0];
+    }
+
+    /** Also searches the content of each complete zstd frame in {@code blocks}. */
+    static void findStoredBatchIds(byte[] blocks, IntConsumer consumer) {
+        findBatchIds(blocks, consumer);
+        ByteBuffer view = ByteBuffer.wrap(blocks).order(ByteOrder.LITTLE_ENDIAN);
+        int magic = Zstd.magicNumber();
+        for (int index = 0; index + Integer.BYTES <= blocks.length; index++) {
+            if (view.getInt(index) == magic) {
+                findBatchIds(decompressFrame(blocks, index), consumer);
+            }
+        }
+    }
+
+    /** Returns no bytes for a torn or corrupt frame. */
+    private static byte[] decompressFrame(byte[] blocks, int index) {
+        try {
+            long sizeBytes = Zstd.getFrameContentSize(blocks, index);
+            return sizeBytes > 0 && sizeBytes <= MAX_FRAME_CONTENT_SIZE
+                    ? Zstd.decompressFrame(blocks, index)
+                    : new byte[0];
+        } catch (RuntimeException e) {
+            return new byte[0];
+        }
     }
 
     /** Any run of eight signature bytes covers a multiple of eight, so only those indexes are probed. */

@@ -86,8 +86,8 @@ public final class HistoryChecker {
         return batches.getLast();
     }
 
-    public void recordDurableBlock(int brokerId, byte[] block) {
-        BatchEncoding.findBatchIds(block, batchId -> {
+    public void recordDurableBlock(int brokerId, byte[] blocks) {
+        BatchEncoding.findStoredBatchIds(blocks, batchId -> {
             if (batchId >= 0 && batchId < batches.size()) {
                 batches.get(batchId).durableBrokerIds.set(brokerId);
             }

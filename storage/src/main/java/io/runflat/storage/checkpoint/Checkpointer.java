@@ -69,7 +69,8 @@ public final class Checkpointer {
     public void startCheckpointIfNeeded() throws IOException {
         if (attempt == null
                 && (requested
- || services.walWriter().getWrittenEntryBytes() - coveredEntryBytes > context.config().wal().getMaxReplayBytes()
+                        || services.walWriter().getWrittenEntryBytes() - coveredEntryBytes
+                                > context.config().wal().getMaxReplayBytes()
                         || services.walFiles().needsCheckpoint(context.status().isFull()))) {
             Attempt started = new Attempt(services.walWriter().getCursor(), new CheckpointWriter(context, staging));
             attempt = started;
@@ -139,7 +140,7 @@ public final class Checkpointer {
         public void completeShard() {
             background.submitTask(0, () -> {
                 if (++completedShardCount == stores.size()) {
-fileCount = services.segmentFiles().getUnsyncedFiles().size();
+                    fileCount = services.segmentFiles().getUnsyncedFiles().size();
                     syncStartMs = context.clock().getMonotonicMs();
                     if (!aborted && fileCount > context.config().segments().maxFileSyncCount()) {
                         services.segmentFiles().trySyncVolume();

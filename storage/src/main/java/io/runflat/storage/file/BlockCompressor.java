@@ -7,7 +7,6 @@ import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.agrona.collections.Hashing;
 
 /**
  * Compresses blocks with zstd, on I/O threads. Each method uses the remaining bytes of direct buffers and changes no
@@ -25,7 +24,8 @@ public final class BlockCompressor {
 
     private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
             ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
-    private static final ThreadLocal<ZstdCompressCtx> SAMPLE_COMPRESSORS = ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(SAMPLE_LEVEL));
+    private static final ThreadLocal<ZstdCompressCtx> SAMPLE_COMPRESSORS =
+            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(SAMPLE_LEVEL));
     private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
     private BlockCompressor() {}
@@ -59,8 +59,8 @@ public final class BlockCompressor {
         int length = source.remaining();
         try {
             int maxBytes = Math.min(target.remaining(), length - length / 8);
-            return compressor
-                    .compressDirectByteBuffer(target, target.position(), maxBytes, source, source.position(), length);
+            return compressor.compressDirectByteBuffer(
+                    target, target.position(), maxBytes, source, source.position(), length);
         } catch (ZstdException e) {
             if (e.getErrorCode() != Zstd.errDstSizeTooSmall()) {
                 throw e;

@@ -1,17 +1,17 @@
 package io.runflat.storage.file;
 
-import java.nio.file.Path;
-import java.io.IOException;
-import java.lang.foreign.Arena;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 
 /** The system calls of Linux that the JDK does not offer. Thread-safe. */
 @SuppressWarnings("restricted") // The launcher enables native access.
@@ -30,7 +30,8 @@ public final class LinuxCalls {
     private static final MethodHandle SYNCFS = linkFunction("syncfs", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
-    public static final int PAGE_BYTES = (int) callFunction(linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)));
+    public static final int PAGE_BYTES =
+            (int) callFunction(linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT)));
 
     private LinuxCalls() {}
 

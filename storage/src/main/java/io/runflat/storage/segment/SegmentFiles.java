@@ -1,7 +1,7 @@
 package io.runflat.storage.segment;
 
-import io.runflat.common.CodeProbes;
 import io.runflat.common.ClusterClock;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;

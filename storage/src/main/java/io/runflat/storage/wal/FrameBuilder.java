@@ -1,7 +1,7 @@
 package io.runflat.storage.wal;
 
-import io.runflat.common.file.FileSystem;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.BlockCompressor;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.Checksums;
@@ -95,7 +95,14 @@ final class FrameBuilder {
         int checksum = Checksums.computeChecksum(sequence, sealed, FrameHeader.SIZE, payloadBytes);
         // One write is in flight at a time, so the previous frame is durable.
         FrameHeader header = new FrameHeader(
-                FormatVersion.CURRENT, isCompressed, sequence, sequence - 1, metadataVersion, payloadBytes, continuationBytes, checksum);
+                FormatVersion.CURRENT,
+                isCompressed,
+                sequence,
+                sequence - 1,
+                metadataVersion,
+                payloadBytes,
+                continuationBytes,
+                checksum);
         header.encodeHeader(sealed, salt);
         return sealed.slice(0, header.getFrameBytes());
     }

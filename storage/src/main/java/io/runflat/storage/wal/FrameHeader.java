@@ -44,7 +44,8 @@ record FrameHeader(
         }
         ByteBuffer input = buffer.slice(index, SIZE).position(Integer.BYTES);
         return new FrameHeader(
-                input.getInt(), magic == COMPRESSED_MAGIC,
+                input.getInt(),
+                magic == COMPRESSED_MAGIC,
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),

@@ -1,12 +1,12 @@
 package io.runflat.storage.wal;
 
-import io.runflat.storage.file.BlockCompressor;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
+import io.runflat.storage.file.BlockCompressor;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
@@ -192,7 +192,8 @@ public final class WalRecovery {
                 return;
             }
             ByteBuffer payload = content.slice(next.position() + FrameHeader.SIZE, header.payloadBytes());
-            decoder.decodePayload(header.isCompressed() ? decompressPayload(payload, start.file()) : payload,
+            decoder.decodePayload(
+                    header.isCompressed() ? decompressPayload(payload, start.file()) : payload,
                     header.continuationBytes(),
                     header.formatVersion());
             metadataVersion = Math.max(metadataVersion, header.metadataVersion());
@@ -204,9 +205,14 @@ public final class WalRecovery {
     /** The entries of a frame fit into its file even without compression. */
     private ByteBuffer decompressPayload(ByteBuffer payload, WalFile file) {
         int entryBytes = payload.getInt();
-        checkFormat(entryBytes > 0 && entryBytes <= file.sizeBytes(), "Invalid size of a compressed frame", entryBytes, file);
+        checkFormat(
+                entryBytes > 0 && entryBytes <= file.sizeBytes(),
+                "Invalid size of a compressed frame",
+                entryBytes,
+                file);
         if (decompressed.capacity() < entryBytes) {
-            decompressed = Blocks.allocateBuffer((int) Blocks.alignUp(Math.max(entryBytes, 2L * decompressed.capacity())));
+            decompressed =
+                    Blocks.allocateBuffer((int) Blocks.alignUp(Math.max(entryBytes, 2L * decompressed.capacity())));
         }
         ByteBuffer entries = decompressed.slice(0, entryBytes);
         checkFormat(BlockCompressor.decompressBlock(payload, entries), "Invalid compressed frame", file);

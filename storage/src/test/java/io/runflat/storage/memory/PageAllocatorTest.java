@@ -1,10 +1,10 @@
 package io.runflat.storage.memory;
 
-import io.runflat.storage.file.LinuxCalls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.runflat.storage.file.LinuxCalls;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;

@@ -4,6 +4,7 @@ import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -56,18 +57,32 @@ final class FileInode implements Inode {
         boolean resized = unsyncedChanges.stream().anyMatch(Truncation.class::isInstance);
         List<Change> changes = List.copyOf(unsyncedChanges);
         unsyncedChanges.clear();
+        BitSet changedBlocks = new BitSet();
         for (Change change : changes) {
             switch (change) {
                 case Truncation(long size) -> durable.resize(size);
                 case BlockWrite write -> {
                     if (resized || (write.endPosition() > startPosition && write.endPosition() <= endPosition)) {
                         durable.setBlock(write.index(), write.block(), write.endPosition());
-                        listener.accept(write.block());
+                        changedBlocks.set(write.index());
                     } else {
                         unsyncedChanges.add(write);
                     }
                 }
             }
+        }
+        reportDurableBytes(changedBlocks, listener);
+    }
+
+    /** Reports one range, because a compressed batch can be recognized only in consecutive blocks. */
+    private void reportDurableBytes(BitSet changedBlocks, Consumer<byte[]> listener) {
+        if (!changedBlocks.isEmpty()) {
+            int firstIndex = changedBlocks.nextSetBit(0);
+            ByteBuffer bytes = ByteBuffer.allocate((changedBlocks.length() - firstIndex) * BLOCK_SIZE);
+            for (int index = firstIndex; index < changedBlocks.length(); index++) {
+                bytes.put(durable.getBlock(index));
+            }
+            listener.accept(bytes.array());
         }
     }
 
@@ -76,6 +91,7 @@ final class FileInode implements Inode {
      * or is zero if the file grew over it.
      */
     void persistRandomSubset(RandomGenerator random, double probability, Consumer<byte[]> listener) {
+        BitSet changedBlocks = new BitSet();
         for (Change change : unsyncedChanges) {
             switch (change) {
                 case Truncation(long size) -> {
@@ -83,14 +99,15 @@ final class FileInode implements Inode {
                         durable.resize(size);
                     }
                 }
-                case BlockWrite write -> persistRandomSectors(write, random, probability, listener);
+                case BlockWrite write -> persistRandomSectors(write, random, probability, changedBlocks);
             }
         }
         unsyncedChanges.clear();
+        reportDurableBytes(changedBlocks, listener);
     }
 
     private void persistRandomSectors(
-            BlockWrite write, RandomGenerator random, double probability, Consumer<byte[]> listener) {
+            BlockWrite write, RandomGenerator random, double probability, BitSet changedBlocks) {
         byte[] block = durable.getBlock(write.index()).clone();
         boolean persisted = probability > 0 && random.nextBoolean();
         boolean torn = random.nextBoolean();
@@ -103,7 +120,7 @@ final class FileInode implements Inode {
         }
         if (persisted) {
             durable.setBlock(write.index(), block, write.endPosition());
-            listener.accept(block);
+            changedBlocks.set(write.index());
         }
     }
 

@@ -130,7 +130,7 @@ public final class SimulatedFileSystem implements FileSystem {
         return faults;
     }
 
-    /** {@code listener} receives each block that reaches the medium, and must not modify it. */
+    /** {@code listener} receives the durable content of each range of a file in which blocks have reached the medium. */
     public void setDurabilityListener(Consumer<byte[]> listener) {
         durabilityListener = listener;
     }
