@@ -8,6 +8,9 @@ public final class BatchStream {
     /** The partition's log in each topic that has had the name, oldest first. */
     final List<CommittedLog> logs;
 
+    /** Where the last batch that is known to be committed ends, unless the topic was recreated. */
+    long committedEndOffset = Long.MAX_VALUE;
+
     private final String description;
     private long producerId = RecordBatches.NO_PRODUCER_ID;
     private short producerEpoch = -1;
@@ -41,6 +44,10 @@ public final class BatchStream {
         if (isIdempotent()) {
             nextSequence += batch.getRecordCount();
         }
+    }
+
+    void recordCommit(long endOffset) {
+        committedEndOffset = committedEndOffset == Long.MAX_VALUE ? endOffset : Math.max(committedEndOffset, endOffset);
     }
 
     boolean isIdempotent() {

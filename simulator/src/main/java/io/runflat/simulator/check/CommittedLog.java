@@ -75,10 +75,6 @@ public final class CommittedLog {
         return entry == null ? 0 : entry.getValue();
     }
 
-    int getLastEpoch() {
-        return endOffsetsByEpoch.isEmpty() ? -1 : endOffsetsByEpoch.lastKey();
-    }
-
     void raiseEndOffset(long offset) {
         endOffset = Math.max(endOffset, offset);
     }
@@ -138,6 +134,7 @@ public final class CommittedLog {
                 baseOffset,
                 producedBatchesByOffset.lowerEntry(baseOffset + batch.getRecordCount()));
         producedBatchesByOffset.put(baseOffset, batch);
+        batch.stream.recordCommit(baseOffset + batch.getRecordCount());
         raiseEndOffset(baseOffset + batch.getRecordCount());
     }
 }

@@ -4,8 +4,7 @@ import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.runflat.replication.Partition;
-import io.runflat.replication.PartitionError;
+import io.runflat.common.PartitionId;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
@@ -16,36 +15,26 @@ public final class ProducerStateChecker {
     private ProducerStateChecker() {}
 
     /**
-     * Called when a producer sends its oldest unacknowledged batch to {@code broker}. If that broker leads without state
-     * for the producer, it must be deposed, which the returned check tests when the response arrives.
+     * Called when a producer sends its oldest unacknowledged batch. Each replica that has committed the producer's
+     * earlier batches must know the producer, because it may lead next.
      */
-    public static Runnable startCheck(SimulatedBroker broker, ProducedBatch batch) {
-        if (!batch.stream.isIdempotent() || batch.stream.maySkipSequences()) {
-            return () -> {};
+    public static void checkReplicas(List<SimulatedBroker> brokers, ProducedBatch batch) {
+        BatchStream stream = batch.stream;
+        if (!stream.isIdempotent() || stream.maySkipSequences()) {
+            return;
         }
-        CommittedLog log = batch.stream.logs.getFirst();
-        Partition partition = broker.findPartition(log.getPartitionId());
-        if (partition == null || partition.isClosed() || !isProducerUnknown(broker, partition, batch)) {
-            return () -> {};
-        }
-        int leaderEpoch = partition.getInfo().leaderEpoch();
-        return () -> checkPromise(
-                leaderEpoch < log.getLastEpoch(),
-                "P3: %s is in sequence but its producer is unknown in epoch %d",
-                batch,
-                leaderEpoch);
-    }
-
-    /** Returns whether {@code partition} leads without state for the producer, and {@code batch} is not its first. */
-    private static boolean isProducerUnknown(SimulatedBroker broker, Partition partition, ProducedBatch batch) {
-        if (partition.checkLeader(Partition.ANY_EPOCH) != PartitionError.NONE) {
-            return false;
-        }
+        PartitionId partitionId = stream.logs.getFirst().getPartitionId();
         ByteBuf bytes = Unpooled.wrappedBuffer(batch.wrapBytes());
-        List<PartitionLog> logs = broker.getLogs(partition.getId());
-        return !logs.isEmpty()
-                && logs.stream()
-                        .allMatch(log ->
-                                log.getProducerHistory().classifyBatch(bytes, 0) == ProducerHistory.UNKNOWN_PRODUCER);
+        for (SimulatedBroker broker : brokers) {
+            for (PartitionLog log : broker.getLogs(partitionId)) {
+                checkPromise(
+                        log.getCommittedOffset() < stream.committedEndOffset
+                                || log.getProducerHistory().classifyBatch(bytes, 0) != ProducerHistory.UNKNOWN_PRODUCER,
+                        "P3: %s is in sequence, but %s does not know its producer at committed offset %d",
+                        batch,
+                        broker,
+                        log.getCommittedOffset());
+            }
+        }
     }
 }

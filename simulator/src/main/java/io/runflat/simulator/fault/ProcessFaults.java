@@ -15,7 +15,10 @@ import org.slf4j.LoggerFactory;
 /** Crashes, power loss, pauses and clock jumps. */
 final class ProcessFaults {
     private static final Logger LOG = LoggerFactory.getLogger(ProcessFaults.class);
-    private static final int MAX_CLOCK_OFFSET_MS = 4 * 24 * 3_600_000;
+    private static final int MAX_CLOCK_OFFSET_MS = 3_600_000;
+
+    /** Beyond the expiration time of producers, which several wrong clocks could shorten. */
+    private static final int MAX_SINGLE_CLOCK_OFFSET_MS = 4 * 24 * 3_600_000;
 
     private final SimulatedCluster cluster;
     private final FaultTimer timer;
@@ -94,7 +97,8 @@ final class ProcessFaults {
         SimulatedMachine machine = cluster.getConfig().retentionMs() < 0
                 ? Randomness.pickElement(random, cluster.getMachines())
                 : wrongClockMachine;
-        long offsetMs = Randomness.drawLogUniform(random, 1, MAX_CLOCK_OFFSET_MS) * (random.nextBoolean() ? 1L : -1L);
+        int maxOffsetMs = cluster.getConfig().retentionMs() < 0 ? MAX_CLOCK_OFFSET_MS : MAX_SINGLE_CLOCK_OFFSET_MS;
+        long offsetMs = Randomness.drawLogUniform(random, 1, maxOffsetMs) * (random.nextBoolean() ? 1L : -1L);
         LOG.info("The wall clock of {} is off by {} ms", machine, offsetMs);
         machine.setWallClockOffsetMs(offsetMs);
     }

@@ -34,9 +34,7 @@ final class ProducerPartition {
     private static final int MAX_ROUND_TRIP_MS = 25;
     private static final int LARGE_BATCH_ONE_IN = 400;
 
-    /** {@code producerStateCheck} runs when the response arrives. */
-    record Attempt(
-            int partitionIndex, int brokerId, ProducedBatch batch, long sendTimeMs, Runnable producerStateCheck) {}
+    record Attempt(int partitionIndex, int brokerId, ProducedBatch batch, long sendTimeMs) {}
 
     private final ProducerClient producer;
     private final ClientPolicy policy;
@@ -138,9 +136,10 @@ final class ProducerPartition {
         inFlightCount++;
         lastBrokerId = brokerId;
         lastResponseSucceeded &= !leaderChanged;
-        Runnable producerStateCheck =
-                oldest ? ProducerStateChecker.startCheck(producer.cluster.getBroker(brokerId), batch) : () -> {};
-        return new Attempt(index, brokerId, batch, getNowMs(), producerStateCheck);
+        if (oldest) {
+            ProducerStateChecker.checkReplicas(producer.cluster.getBrokers(), batch);
+        }
+        return new Attempt(index, brokerId, batch, getNowMs());
     }
 
     /** A null {@code result} stands for a timeout or a disconnect. */
@@ -151,7 +150,6 @@ final class ProducerPartition {
         inFlightCount--;
         boolean hinted = false;
         if (result != null) {
-            attempt.producerStateCheck().run();
             producer.history.recordProduceResult(batch, error, result.baseOffset());
             hinted = producer.metadata.applyHint(
                     index,
