@@ -80,7 +80,7 @@ public final class Leader implements OutboundStream.Listener {
 
     /** Returns whether the leader has a read lease, from the controller or from the ISR. */
     public boolean isConfirmed() {
-        return !shard.areReadsStopped() && (shard.hasLease() || streams.isFollowedByIsr());
+        return !shard.areReadsStopped() && !shard.isIsolated() && (shard.hasLease() || streams.isFollowedByIsr());
     }
 
     /** See {@link io.runflat.replication.Partition#delegateReads}. */
@@ -125,7 +125,7 @@ public final class Leader implements OutboundStream.Listener {
     }
 
     public boolean hasEnoughReplicas() {
-        return enoughReplicas;
+        return enoughReplicas && !shard.isIsolated();
     }
 
     /** Appends a batch that was admitted, and returns its base offset. */
@@ -274,7 +274,7 @@ public final class Leader implements OutboundStream.Listener {
         long nowMs = shard.getTimeMs();
         boolean followersBusy = streams.checkFollowers(nowMs);
         enoughReplicas = isrPolicy.hasEnoughReplicas();
-        if (!enoughReplicas && !pendingAppends.isEmpty()) {
+        if (!hasEnoughReplicas() && !pendingAppends.isEmpty()) {
             CodeProbes.recordHit("replication.not_enough_replicas_after_append");
             pendingAppends.failAll(
                     isConfirmed()

@@ -30,7 +30,6 @@ public final class ReplicaManager implements Shards, MetadataListener {
     private final BackfillTracker backfillTracker;
     private final List<ShardContext> contexts;
     private volatile ClusterImage image = ClusterImage.EMPTY;
-    private volatile boolean isolated;
 
     /**
      * @param directoryMissing whether an entry of {@code log.dirs} could not be opened and is not in {@code directories}
@@ -99,13 +98,13 @@ public final class ReplicaManager implements Shards, MetadataListener {
         contexts.forEach(context -> context.setDelayListener(listener));
     }
 
-    public void setIsolated(boolean newIsolated) {
-        isolated = newIsolated;
+    public void setIsolated(boolean isolated) {
+        contexts.forEach(context -> context.setIsolated(isolated));
     }
 
     @Override
     public boolean isIsolated() {
-        return isolated;
+        return contexts.getFirst().isIsolated();
     }
 
     @Override

@@ -25,6 +25,7 @@ public final class ShardContext {
     private long brokerEpoch = NOT_REGISTERED;
     private volatile long leaseExpiryNanos;
     private volatile boolean readsStopped;
+    private volatile boolean isolated;
     private volatile FollowerDelayListener delayListener = (_, _) -> {};
 
     public ShardContext(
@@ -124,6 +125,16 @@ public final class ShardContext {
 
     public FollowerDelayListener getDelayListener() {
         return delayListener;
+    }
+
+    /** Thread-safe. */
+    public void setIsolated(boolean newIsolated) {
+        isolated = newIsolated;
+    }
+
+    /** See {@link io.runflat.replication.Shards#isIsolated}. Thread-safe. */
+    public boolean isIsolated() {
+        return isolated;
     }
 
     public boolean areReadsStopped() {
