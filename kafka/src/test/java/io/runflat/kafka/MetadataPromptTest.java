@@ -46,7 +46,8 @@ class MetadataPromptTest {
                 client.sendRequest(createProduce(topic, createBatch(1)), 13);
                 client.receiveResponse(ProduceResponseData.class);
             }
-            case "produce without acks" -> client.sendWithoutResponse(createProduce(topic, createBatch(1)).setAcks((short) 0), 13);
+            case "produce without acks" ->
+                client.sendWithoutResponse(createProduce(topic, createBatch(1)).setAcks((short) 0), 13);
             default -> {}
         }
         broker.scheduler.runForMs(10);
@@ -72,7 +73,8 @@ class MetadataPromptTest {
     }
 
     private void sendSoftwareName(String softwareName) {
-        client.sendRequest(new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"), 3);
+        client.sendRequest(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"), 3);
         client.receiveResponse(ApiVersionsResponseData.class);
     }
 }

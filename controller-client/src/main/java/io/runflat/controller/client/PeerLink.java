@@ -28,8 +28,8 @@ final class PeerLink implements ControllerLink.Listener {
     private final EventLoop loop;
     private final ClusterClock clusterClock;
     private final ControllerLink link;
-    private final DelayWindow probeDelays = new DelayWindow();
-    private final DelayWindow replicationDelays = new DelayWindow();
+    private final DelayWindow probeDelays;
+    private final DelayWindow replicationDelays;
     private boolean probeInFlight;
     private boolean awaitingResponse = true;
     private long remainingSilenceMs = FIRST_RESPONSE_TIMEOUT_MS;
@@ -48,6 +48,8 @@ final class PeerLink implements ControllerLink.Listener {
         this.clockName = "broker-" + peer.id();
         this.loop = loop;
         this.clusterClock = clusterClock;
+        this.probeDelays = new DelayWindow(loop.getClock().getMonotonicMs());
+        this.replicationDelays = new DelayWindow(loop.getClock().getMonotonicMs());
         this.link = new ControllerLink(transport, loop, peer::internalEndpoint, ControllerServices.PEER_PROBES, this);
         link.connect();
     }
@@ -92,11 +94,9 @@ final class PeerLink implements ControllerLink.Listener {
         if (awaitingResponse) {
             remainingSilenceMs -= ControllerLink.TICK_MS;
         }
-    }
-
-    void completeBucket() {
-        probeDelays.completeBucket();
-        replicationDelays.completeBucket();
+        long nowMs = loop.getClock().getMonotonicMs();
+        probeDelays.advanceTime(nowMs);
+        replicationDelays.advanceTime(nowMs);
     }
 
     void close() {

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
     private static final long PROBE_INTERVAL_MS = 25;
+    private static final long PEER_UPDATE_INTERVAL_MS = 500;
     private static final int MAX_PROBES_PER_INTERVAL = 8;
 
     /** A broker that resumes after a pause gets this long to renew its lease. */
@@ -119,8 +120,7 @@ public final class PeerMonitor {
     void handleTick() {
         elapsedMs += ControllerLink.TICK_MS;
         links.values().forEach(PeerLink::handleTick);
-        if (elapsedMs % DelayWindow.BUCKET_MS == 0) {
-            links.values().forEach(PeerLink::completeBucket);
+        if (elapsedMs % PEER_UPDATE_INTERVAL_MS == 0) {
             updatePeers();
         }
         updateIsolation();

@@ -12,13 +12,12 @@ import java.util.concurrent.TimeUnit;
  */
 final class SchedulingMonitor {
     private static final long INTERVAL_MS = 25;
-    private static final long SAMPLES_PER_BUCKET = DelayWindow.BUCKET_MS / INTERVAL_MS;
     private static final int USAGE_SMOOTHING_SAMPLES = 32;
 
     private final Clock clock;
     private final ScheduledTask task;
-    private final DelayWindow delays = new DelayWindow();
-    private long sampleCount;
+    private final DelayWindow delays;
+    private boolean started;
     private long lastTimeNanos;
     private long lastCpuNanos;
     private long smoothedElapsedNanos;
@@ -27,6 +26,7 @@ final class SchedulingMonitor {
 
     SchedulingMonitor(EventLoop loop) {
         this.clock = loop.getClock();
+        this.delays = new DelayWindow(clock.getMonotonicMs());
         this.task = loop.schedulePeriodic(INTERVAL_MS, this::takeSample);
     }
 
@@ -47,15 +47,14 @@ final class SchedulingMonitor {
         long cpuNanos = clock.getThreadCpuNanos() - lastCpuNanos;
         lastTimeNanos += elapsedNanos;
         lastCpuNanos += cpuNanos;
-        if (sampleCount++ == 0) {
+        if (!started) {
+            started = true;
             return;
         }
         delays.addSample(Math.max(0, elapsedNanos - TimeUnit.MILLISECONDS.toNanos(INTERVAL_MS) - cpuNanos));
         smoothedElapsedNanos += (elapsedNanos - smoothedElapsedNanos) / USAGE_SMOOTHING_SAMPLES;
         smoothedCpuNanos += (cpuNanos - smoothedCpuNanos) / USAGE_SMOOTHING_SAMPLES;
         usagePercent = Math.clamp(100 * smoothedCpuNanos / Math.max(smoothedElapsedNanos, 1), 0, 100);
-        if (sampleCount % SAMPLES_PER_BUCKET == 0) {
-            delays.completeBucket();
-        }
+        delays.advanceTime(clock.getMonotonicMs());
     }
 }

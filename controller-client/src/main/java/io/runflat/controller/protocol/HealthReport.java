@@ -10,7 +10,7 @@ import java.util.List;
  */
 public record HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
     /**
-     * @param sustainedMs the mean delay, if that has lasted for 2 s
+     * @param sustainedMs the mean delay, if that has lasted for 1.5 s
      * @param recurringMs a peak that occurred at least three times in 6 s, so that one pause does not count
      * @param recentPeakMs the highest delay of the last 2 s
      */

@@ -107,7 +107,7 @@ final class ClusterHealth {
         if (!isOutlier(brokerId, delay, usualDelay)) {
             return null;
         }
-        // The peers can report pauses first, because a paused broker completes its buckets more slowly.
+        // The peers can report a third pause before the broker itself does.
         boolean isPaused = 2L * schedulingDelay.recentPeakMs() >= Math.max(delay.sustainedMs(), delay.recurringMs());
         return createOutlier(brokerId, isPaused ? Impairment.SLOW_PROCESS : Impairment.SLOW_NETWORK, delay, usualDelay);
     }

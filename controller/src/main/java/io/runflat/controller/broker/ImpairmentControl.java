@@ -85,9 +85,7 @@ final class ImpairmentControl {
         ImpairmentHistory history = getHistory(broker);
         boolean hasLostPeers = !findLostPeers(broker, connectivity).isEmpty();
         Impairment impairment = broker.impairment();
-        boolean isRecovering = impairment != null
-                && !hasLostPeers
-                && (impairment == Impairment.UNREACHABLE_PEERS || health.findOutlier(broker.id()) == null);
+        boolean isRecovering = impairment != null && !hasLostPeers && health.findOutlier(broker.id()) == null;
         history.advanceTime(elapsedMs, isRecovering, hasLostPeers);
         if (impairment != null && history.hasRecovered(impairment)) {
             restoreBroker(broker);
