@@ -31,3 +31,5 @@ bin/runflat bench run --rate 3000 --partitions 12 --groups 1 --warm-up 4s --dura
 That answer is a success, so it must be certain. A lower sequence alone is not proof: an expired producer may continue at any
 sequence. Each row therefore counts the sequences that were appended without a gap, in 32 unused bits of its state word, up to
 half of the sequence space. The answer waits until the log end is committed.
+
+This was later replaced: a sequence within the run does not prove that the content is the same. See [Append admission](append-admission.md).
