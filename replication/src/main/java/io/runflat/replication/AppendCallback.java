@@ -12,6 +12,14 @@ public interface AppendCallback {
     /** Called before the completion if the stored batch, which may be an earlier attempt, has a LogAppendTime. */
     default void setLogAppendTime(long timestampMs) {}
 
+    /**
+     * Returns whether the batch should get a retriable error instead of waiting for a partition that has committed nothing
+     * since {@code stallStartMs}, a monotonic time.
+     */
+    default boolean shouldFailDuringStall(long stallStartMs) {
+        return false;
+    }
+
     /** Returns null for an append of the broker itself. */
     default @Nullable AppendOrigin getOrigin() {
         return null;

@@ -46,6 +46,7 @@ final class TestBroker {
     long maxCatchUpBytes = ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES;
 
     boolean clientsReverseRetries;
+    boolean clientsHaveOtherPartitions;
     DirectoryHealth reportedHealth = DirectoryHealth.HEALTHY;
 
     private final SimulationScheduler scheduler;
@@ -208,6 +209,11 @@ final class TestBroker {
             @Override
             public boolean haveSameRecords(ByteBuf first, ByteBuf second) {
                 return first.getLong(RecordBatches.HEADER_SIZE) == second.getLong(RecordBatches.HEADER_SIZE);
+            }
+
+            @Override
+            public boolean shouldFailDuringStall(long stallStartMs) {
+                return clientsHaveOtherPartitions;
             }
 
             @Override

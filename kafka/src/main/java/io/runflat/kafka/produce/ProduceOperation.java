@@ -1,5 +1,6 @@
 package io.runflat.kafka.produce;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.network.InFlightRequest;
@@ -38,7 +39,11 @@ final class ProduceOperation {
     private final InFlightRequest request;
     private final Shards shards;
     private final short acks;
-    private final boolean reversesRetries;
+    private final ClientSoftware software;
+
+    /** Of the connection: when the latest request arrived of which a batch is committed. */
+    private final AtomicLong lastCommittedArrivalMs;
+
     private final int timeoutMs;
     private final long arrivalTimeMs;
     private final ProduceResponseData response = new ProduceResponseData();
@@ -47,7 +52,7 @@ final class ProduceOperation {
     private volatile @Nullable Errors lastError;
     private volatile long responseTimeMs = Long.MAX_VALUE;
 
-    ProduceOperation(ProduceRequestData data, InFlightRequest request, Shards shards) {
+    ProduceOperation(ProduceRequestData data, InFlightRequest request, Shards shards, AtomicLong lastCommittedArrivalMs) {
         this.request = request;
         this.shards = shards;
         this.acks = data.acks();
@@ -55,8 +60,8 @@ final class ProduceOperation {
             request.getConnection().recordProduceWithoutAcks();
         }
         // With acks=0 no client retries.
-        this.reversesRetries = acks != 0
-                && ClientSoftware.reversesRetries(request.getConnection().getChannel());
+        this.software = acks == 0 ? ClientSoftware.OTHER : ClientSoftware.getSoftware(request.getConnection().getChannel(), request.getClientId());
+        this.lastCommittedArrivalMs = lastCommittedArrivalMs;
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
         this.arrivalTimeMs = getClock().getMonotonicMs();
@@ -84,8 +89,17 @@ final class ProduceOperation {
         return responseTimeMs;
     }
 
+    void recordCommittedBatches() {
+        lastCommittedArrivalMs.accumulateAndGet(arrivalTimeMs, Math::max);
+    }
+
+    /** An early error only adds a backoff, unless the connection has other partitions that still commit. */
+    boolean shouldFailDuringStall(long stallStartMs) {
+        return software.retriesPartitionsIndependently() && lastCommittedArrivalMs.get() >= stallStartMs;
+    }
+
     AppendOrigin createOrigin(RefusalHistory refusals) {
-        return new AppendOrigin(refusals, arrivalTimeMs, this::getResponseTimeMs, reversesRetries);
+        return new AppendOrigin(refusals, arrivalTimeMs, this::getResponseTimeMs, software.reversesRetries());
     }
 
     /** Returns the response's error for one that a partition reported. */

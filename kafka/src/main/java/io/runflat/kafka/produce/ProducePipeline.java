@@ -1,5 +1,6 @@
 package io.runflat.kafka.produce;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.ClientConnection;
@@ -25,6 +26,7 @@ final class ProducePipeline {
     private final ClientConnection connection;
     private final Shards shards;
     private final List<ValidationQueue> queues;
+    private final AtomicLong lastCommittedArrivalMs = new AtomicLong(Long.MIN_VALUE);
     private final UnresolvedRefusals unknownPartitions = new UnresolvedRefusals();
 
     ProducePipeline(ClientConnection connection, Shards shards) {
@@ -36,7 +38,7 @@ final class ProducePipeline {
     }
 
     void submitRequest(ProduceRequestData data, InFlightRequest request) {
-        ProduceOperation operation = new ProduceOperation(data, request, shards);
+        ProduceOperation operation = new ProduceOperation(data, request, shards, lastCommittedArrivalMs);
         List<ShardAppend> appends = new ArrayList<>(queues.size());
         for (ValidationQueue queue : queues) {
             appends.add(new ShardAppend(operation, queue));

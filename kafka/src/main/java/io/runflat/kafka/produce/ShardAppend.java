@@ -210,7 +210,9 @@ final class ShardAppend {
             }
             if (error == PartitionError.NONE) {
                 response.setBaseOffset(baseOffset);
-                committedCount++;
+                if (committedCount++ == 0) {
+                    operation.recordCommittedBatches();
+                }
                 committedBytes += range.length();
                 completeBatch();
             } else {
@@ -221,6 +223,11 @@ final class ShardAppend {
         @Override
         public void setLogAppendTime(long timestampMs) {
             response.setLogAppendTimeMs(timestampMs);
+        }
+
+        @Override
+        public boolean shouldFailDuringStall(long stallStartMs) {
+            return operation.shouldFailDuringStall(stallStartMs);
         }
 
         @Override

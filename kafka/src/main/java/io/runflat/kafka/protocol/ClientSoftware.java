@@ -23,13 +23,23 @@ public enum ClientSoftware {
         return Objects.requireNonNullElse(channel.attr(KEY).get(), OTHER);
     }
 
+    /** kafka-python sends ApiVersions only on its first connection, so its default client ID stands in for the name. */
+    public static ClientSoftware getSoftware(Channel channel, String clientId) {
+        ClientSoftware software = getSoftware(channel);
+        return software == OTHER && clientId.startsWith("kafka-python") ? KAFKA_PYTHON : software;
+    }
+
     /**
      * These put each refused batch, unchanged, at the front of their queue. See {@link
      * io.runflat.replication.AppendOrigin#reversesRetries}.
      */
-    public static boolean reversesRetries(Channel channel) {
-        ClientSoftware software = getSoftware(channel);
-        return software == JAVA || software == KAFKA_PYTHON;
+    public boolean reversesRetries() {
+        return this == JAVA || this == KAFKA_PYTHON;
+    }
+
+    /** Returns whether the default is to retry until the delivery timeout, while other partitions continue. */
+    public boolean retriesPartitionsIndependently() {
+        return this != OTHER;
     }
 
     private static ClientSoftware classifyName(String softwareName) {

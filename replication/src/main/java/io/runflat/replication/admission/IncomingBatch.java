@@ -105,6 +105,12 @@ final class IncomingBatch implements AppendCallback {
         callback.onAppendComplete(error, -1);
     }
 
+    /** Without a sequence, the retry would be stored twice. */
+    @Override
+    public boolean shouldFailDuringStall(long stallStartMs) {
+        return identity.isIdempotent() && callback.shouldFailDuringStall(stallStartMs);
+    }
+
     /** The result of an accepted batch. If it has a sequence, that is in the log and its successors may follow. */
     @Override
     public void onAppendComplete(PartitionError error, long baseOffset) {

@@ -37,7 +37,7 @@ public final class Leader implements OutboundStream.Listener {
     private final IsrProposer proposer;
     private final IsrPolicy isrPolicy;
     private final FollowerStreams streams;
-    private final PendingAppends pendingAppends = new PendingAppends();
+    private final PendingAppends pendingAppends;
     private final PendingLogStarts pendingLogStarts = new PendingLogStarts();
     private final long startTimeMs;
     private final Ticker.Task tickTask;
@@ -60,6 +60,7 @@ public final class Leader implements OutboundStream.Listener {
         this.proposer = new IsrProposer(replica, batcher);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer);
         this.streams = new FollowerStreams(this, replica, replicaSet, sessions);
+        this.pendingAppends = new PendingAppends(shard);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());

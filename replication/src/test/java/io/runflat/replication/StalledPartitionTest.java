@@ -1,0 +1,52 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.replication.TestBroker.AppendResult;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A partition that cannot commit does not hold up the other responses of a connection. */
+class StalledPartitionTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker leader = cluster.getBroker(1);
+
+    @Test
+    void idempotentBatchIsAppendedAndAnsweredEarlyAndItsRetryAtOnce() {
+        leader.clientsHaveOtherPartitions = true;
+        setDisksStalled(true);
+        AppendResult first = leader.append(7, 42, 0, 0);
+        AppendResult withoutSequence = leader.appendFromClient(8, 2);
+        cluster.scheduler.runForMs(40);
+        assertThat(first.isDone()).isFalse();
+        cluster.scheduler.runForMs(80);
+        AppendResult retry = leader.append(7, 42, 0, 0);
+        cluster.scheduler.runForMs(1);
+
+        assertThat(List.of(first, retry))
+                .allMatch(result -> result.error == PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+        assertThat(withoutSequence.isDone()).isFalse();
+        setDisksStalled(false);
+        cluster.waitForResult(withoutSequence);
+        assertThat(cluster.waitForResult(leader.append(7, 42, 0, 0)).error).isEqualTo(PartitionError.NONE);
+        assertThat(leader.readCommitted()).containsExactly(7L, 8L);
+    }
+
+    @Test
+    void partitionThatIsAlwaysSlowDoesNotCountAsStalled() {
+        AppendResult result = null;
+        for (int sequence = 0; sequence < 10; sequence++) {
+            leader.clientsHaveOtherPartitions = sequence == 9;
+            setDisksStalled(true);
+            result = leader.append(sequence, 42, 0, sequence);
+            cluster.scheduler.runForMs(200);
+            setDisksStalled(false);
+            cluster.waitForResult(result);
+        }
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
+    }
+
+    private void setDisksStalled(boolean stalled) {
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(stalled));
+    }
+}
