@@ -46,7 +46,8 @@ class ProducerExpirationIT {
     @BeforeAll
     static void startCluster() {
         cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 1)
-                .setProperty(Node::isBroker, "producer.id.expiration.ms", "500"));
+                .setProperty(Node::isBroker, "producer.id.expiration.ms", "500")
+                .setProperty(Node::isBroker, "producer.id.retention.count", "0"));
         clients = new JavaClients(cluster.getBootstrapServers());
     }
 

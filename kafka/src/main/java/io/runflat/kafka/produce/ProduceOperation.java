@@ -1,6 +1,5 @@
 package io.runflat.kafka.produce;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.network.InFlightRequest;
@@ -14,6 +13,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shards;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -52,7 +52,8 @@ final class ProduceOperation {
     private volatile @Nullable Errors lastError;
     private volatile long responseTimeMs = Long.MAX_VALUE;
 
-    ProduceOperation(ProduceRequestData data, InFlightRequest request, Shards shards, AtomicLong lastCommittedArrivalMs) {
+    ProduceOperation(
+            ProduceRequestData data, InFlightRequest request, Shards shards, AtomicLong lastCommittedArrivalMs) {
         this.request = request;
         this.shards = shards;
         this.acks = data.acks();
@@ -60,7 +61,9 @@ final class ProduceOperation {
             request.getConnection().recordProduceWithoutAcks();
         }
         // With acks=0 no client retries.
-        this.software = acks == 0 ? ClientSoftware.OTHER : ClientSoftware.getSoftware(request.getConnection().getChannel(), request.getClientId());
+        this.software = acks == 0
+                ? ClientSoftware.OTHER
+                : ClientSoftware.getSoftware(request.getConnection().getChannel(), request.getClientId());
         this.lastCommittedArrivalMs = lastCommittedArrivalMs;
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;

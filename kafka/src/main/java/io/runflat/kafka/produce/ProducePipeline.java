@@ -1,6 +1,5 @@
 package io.runflat.kafka.produce;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.ClientConnection;
@@ -12,6 +11,7 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;

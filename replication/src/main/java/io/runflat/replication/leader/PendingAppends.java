@@ -1,11 +1,11 @@
 package io.runflat.replication.leader;
 
-import java.util.ArrayList;
-import io.runflat.replication.state.ShardContext;
 import io.runflat.common.CodeProbes;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
+import io.runflat.replication.state.ShardContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 

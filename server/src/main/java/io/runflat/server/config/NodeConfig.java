@@ -139,6 +139,7 @@ public final class NodeConfig {
         StorageConfig defaults = StorageConfig.createDefault(memoryBytesPerDirectory, volumeBytes);
         StorageConfig.Timing timing = defaults.timing();
         return defaults.withMemoryBudget(values.getValue(Settings.STORAGE_MEMORY_BYTES))
+                .withRetainedProducerCount(values.getValue(Settings.PRODUCER_ID_RETENTION_COUNT))
                 .withMaxProducerCount(Runtime.getRuntime().maxMemory()
                         / HEAP_BYTES_PER_PRODUCER
                         / getDirectories().size())
