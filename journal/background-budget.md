@@ -49,3 +49,7 @@ The first backfill on virtual machines ran at 22 MB/s for 25 s with nothing else
 live traffic, the backfill's own included. And one late timer, probably from compiling the new code path, had started a plateau of 12 s; such noise
 every 20 s would only ever lower the rate. Only appends count now, and the long plateau is kept for the disk, whose cap is costly to overshoot. It is 8 s,
 which lets the model volumes with 100 ms pauses be paused up to 2% of the time. The commit rule hides one such disk.
+
+The next run had live traffic: 15,000 keyed messages/s on three brokers of 4 cores with volumes capped at 250 MiB/s. Backfill ran at 130 to 150 MB/s, but the
+tail's p99 per second rose from 24 ms to between 50 and 565 ms while the budget reported `demand`. The queue was in the network, which neither the loops nor the WAL see. The
+round trip to followers is now the third part of the delay. The sources of a backfill lead partitions that its destination follows, so they slow their reads.

@@ -19,6 +19,8 @@ public record BackgroundLimit(double bytesPerSecond, Reason reason, Map<WorkClas
         DISK_DELAY,
         /** The event loops ran late. */
         EVENT_LOOP_DELAY,
+        /** Followers acknowledged late: the network or a peer is busy. */
+        PEER_DELAY,
         /** The directory is degraded, or its flushes or checkpoints are behind. */
         WRITE_BACKLOG
     }

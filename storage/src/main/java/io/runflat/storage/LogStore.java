@@ -4,6 +4,7 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import java.util.Collection;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The logs of one shard in one data directory. Owned by the shard's event loop. */
@@ -43,6 +44,9 @@ public interface LogStore {
 
     /** Runs {@code onGranted} on the shard's loop, never inline, when the directory's background budget covers the bytes. */
     void requestBudget(WorkClass workClass, long sizeBytes, Runnable onGranted);
+
+    /** {@code delayNanos} is how long followers take to acknowledge live data. Background work yields when it rises. */
+    void setPeerDelaySource(LongSupplier delayNanos);
 
     /** The size of this shard's appends that are not yet durable. */
     long getUnsyncedBytes();

@@ -253,7 +253,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
             if (kind == SessionKind.LIVE && lastSubscription != null) {
-                shard.getDelayListener().onFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
+                shard.recordFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
             }
             // Clamped, so that one pause of the follower does not raise its timeout by much.
             long sampleNanos =

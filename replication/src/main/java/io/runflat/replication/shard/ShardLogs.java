@@ -55,6 +55,7 @@ final class ShardLogs {
             return null;
         }
         LogStore store = directory.getLogStore(shardIndex);
+        store.setPeerDelaySource(shard::getFollowerDelayNanos);
         PartitionLog log = store.findLog(partitionId);
         return new ReplicaState(shard, directory, store, log != null ? log : store.createLog(partitionId), topic);
     }

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class ShardContext {
     private static final long NOT_REGISTERED = -1;
 
+    private static final int DELAY_SMOOTHING_SAMPLES = 8;
+    /** Bounds the effect of one pause of a follower. */
+    private static final long MAX_DELAY_SAMPLE_NANOS = 50_000_000;
+
     private final int brokerId;
     private final EventLoop loop;
     private final Ticker ticker;
@@ -23,6 +27,7 @@ public final class ShardContext {
     private final CoalescedTask notification;
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
+    private long followerDelayNanos;
     private volatile long leaseExpiryNanos;
     private volatile boolean readsStopped;
     private volatile boolean isolated;
@@ -123,8 +128,16 @@ public final class ShardContext {
         delayListener = listener;
     }
 
-    public FollowerDelayListener getDelayListener() {
-        return delayListener;
+    /** Records how long a follower took to answer a message of live data. */
+    public void recordFollowerDelay(int followerId, long delayNanos) {
+        followerDelayNanos +=
+                (Math.clamp(delayNanos, 0, MAX_DELAY_SAMPLE_NANOS) - followerDelayNanos) / DELAY_SMOOTHING_SAMPLES;
+        delayListener.onFollowerDelay(followerId, delayNanos);
+    }
+
+    /** The recent average over all followers. */
+    public long getFollowerDelayNanos() {
+        return followerDelayNanos;
     }
 
     /** Thread-safe. */

@@ -78,7 +78,7 @@ enum Metric {
     DIRECTORY_BACKGROUND_LIMIT_BYTES_PER_SECOND(
             BROKER,
             GAUGE,
-            "The [budget](storage.md#background-work) for replays, catch-up, backfill and other background work. The `reason` is `no_live_traffic`, `demand`, `disk_delay`, `event_loop_delay` or `write_backlog`.",
+            "The [budget](storage.md#background-work) for replays, catch-up, backfill and other background work. The `reason` is `no_live_traffic`, `demand`, `disk_delay`, `event_loop_delay`, `peer_delay` or `write_backlog`.",
             "directory",
             "reason"),
     DIRECTORY_BACKGROUND_BYTES_TOTAL(

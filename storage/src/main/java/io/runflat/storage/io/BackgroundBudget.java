@@ -102,13 +102,13 @@ public final class BackgroundBudget {
     }
 
     /** Records the state of a shard that takes appends. Returns whether background work is running. */
-    synchronized boolean recordSample(EventLoop loop, long loopDelayNanos, long walWaitNanos) {
+    synchronized boolean recordSample(EventLoop loop, long loopDelayNanos, long walWaitNanos, long peerDelayNanos) {
         long nowNanos = clock.getMonotonicNanos();
         // The shards' samples interleave, so each stands for the time since the previous one of any shard.
         long weightNanos = findLiveLoop(nowNanos) == null ? 0 : nowNanos - sampleNanos;
         liveLoop = loop;
         sampleNanos = nowNanos;
-        controller.recordDelay(loopDelayNanos, walWaitNanos, weightNanos / 1e9, nowNanos);
+        controller.recordDelay(loopDelayNanos, walWaitNanos, peerDelayNanos, weightNanos / 1e9, nowNanos);
         return !controller.isIdle(nowNanos);
     }
 

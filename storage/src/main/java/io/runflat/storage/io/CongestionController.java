@@ -2,6 +2,9 @@ package io.runflat.storage.io;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.BackgroundLimit.Reason;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Finds the rate of background work at which live traffic is not delayed, on a volume and cores of unknown speed. Guarded
@@ -18,8 +21,8 @@ final class CongestionController {
 
     private static final double LIMIT_PER_USED_RATE = 2.5;
 
-    /** A record waits for an event loop about this many times for each wait for a WAL. */
-    private static final int LOOP_WAITS_PER_WAL_WAIT = 4;
+    /** A record waits for an event loop about this many times for each wait for a WAL or a follower. */
+    private static final int LOOP_WAITS_PER_COMMIT = 4;
     /** Bounds the effect of one pause or stall. */
     private static final double MAX_DELAY_MS = 10;
     /** The delay that background work may add to the baseline: the higher of the two. */
@@ -37,12 +40,28 @@ final class CongestionController {
     private static final double REPEATED_REDUCTION_FACTOR = 0.8;
     private static final double REDUCED_SHARE = 0.78;
     private static final double PLATEAU_SHARE = 0.89;
-    /** Overshooting a volume's cap pauses it, so that plateau is long. Overshooting a core's costs little. */
+    /** Overshooting a volume's cap pauses it, so that plateau is long. Overshooting a core's or a link's costs little. */
     private static final double MAX_PLATEAU_SECONDS = 8;
 
     private static final double MIN_PLATEAU_SECONDS = 1.5;
     /** Far below this rate, a slow write is more likely noise or a stall than a cap, and the plateau is shorter. */
     private static final double RATE_OF_MAX_PLATEAU = 64e6;
+
+    /** One part of the delay. It only names the reason for a reduction. */
+    private static final class DelayPart {
+        final Reason reason;
+        double uncongestedMs;
+        double excessMs;
+
+        DelayPart(Reason reason) {
+            this.reason = reason;
+        }
+
+        void recordDelay(double delayMs, double gain, boolean isCongested) {
+            excessMs = isCongested ? excessMs + delayMs - uncongestedMs : 0;
+            uncongestedMs += isCongested ? 0 : gain * (delayMs - uncongestedMs);
+        }
+    }
 
     private final RateMeter usedRate;
     private double averageDelayMs;
@@ -50,8 +69,8 @@ final class CongestionController {
     private double baselineDelayMs;
 
     private double excess;
-    /** Positive if the WAL caused more of the excess than the event loops. */
-    private double walExcessLead;
+    private final List<DelayPart> parts = List.of(
+            new DelayPart(Reason.EVENT_LOOP_DELAY), new DelayPart(Reason.DISK_DELAY), new DelayPart(Reason.PEER_DELAY));
 
     private double congestedRate = Double.POSITIVE_INFINITY;
     private long reductionNanos;
@@ -76,10 +95,11 @@ final class CongestionController {
     }
 
     /** @param weightSeconds the time that the sample stands for */
-    void recordDelay(long loopDelayNanos, long walWaitNanos, double weightSeconds, long nowNanos) {
+    void recordDelay(long loopDelayNanos, long walWaitNanos, long peerDelayNanos, double weightSeconds, long nowNanos) {
         double loopDelayMs = loopDelayNanos / 1e6;
-        double walDelayMs = walWaitNanos / 1e6 / LOOP_WAITS_PER_WAL_WAIT;
-        double delayMs = Math.clamp(loopDelayMs + walDelayMs, 0, MAX_DELAY_MS);
+        double walDelayMs = walWaitNanos / 1e6 / LOOP_WAITS_PER_COMMIT;
+        double peerDelayMs = peerDelayNanos / 1e6 / LOOP_WAITS_PER_COMMIT;
+        double delayMs = Math.clamp(loopDelayMs + walDelayMs + peerDelayMs, 0, MAX_DELAY_MS);
         double gain = Math.min(1, weightSeconds / DELAY_TIME_CONSTANT_SECONDS);
         averageDelayMs += gain * (delayMs - averageDelayMs);
         // A delay that persists at the minimum rate has another cause, such as more live traffic.
@@ -88,9 +108,11 @@ final class CongestionController {
         }
         double targetMs = baselineDelayMs + Math.max(ADDED_DELAY_MS, ADDED_DELAY_PER_BASELINE * baselineDelayMs);
         excess = isIdle(nowNanos) ? 0 : Math.clamp(excess + (delayMs - targetMs) * weightSeconds, 0, MAX_EXCESS);
-        walExcessLead = excess == 0 ? 0 : walExcessLead + walDelayMs - loopDelayMs;
+        parts.get(0).recordDelay(loopDelayMs, gain, excess > 0);
+        parts.get(1).recordDelay(walDelayMs, gain, excess > 0);
+        parts.get(2).recordDelay(peerDelayMs, gain, excess > 0);
         if (excess == MAX_EXCESS) {
-            reduceLimit(walExcessLead > 0 ? Reason.DISK_DELAY : Reason.EVENT_LOOP_DELAY, nowNanos);
+            reduceLimit(Collections.max(parts, Comparator.comparingDouble(part -> part.excessMs)).reason, nowNanos);
             excess = 0;
         }
     }
@@ -116,7 +138,7 @@ final class CongestionController {
     }
 
     private double getCongestionLimit(long nowNanos) {
-        double plateauSeconds = reductionReason == Reason.EVENT_LOOP_DELAY
+        double plateauSeconds = reductionReason == Reason.EVENT_LOOP_DELAY || reductionReason == Reason.PEER_DELAY
                 ? MIN_PLATEAU_SECONDS
                 : Math.clamp(
                         MAX_PLATEAU_SECONDS * congestedRate / RATE_OF_MAX_PLATEAU,

@@ -1,11 +1,12 @@
 package io.runflat.storage.io;
 
 import io.runflat.common.EventLoop;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
  * Samples the delay of one shard's live traffic for the {@link BackgroundBudget}: how late a timer fires, which includes
- * the wait for a core, and the age of the oldest unsynced append. Owned by the shard's event loop.
+ * the wait for a core, the age of the oldest unsynced append, and the round trip to its followers. Owned by the shard's event loop.
  */
 public final class DelayProbe {
     private static final long INTERVAL_NANOS = 8_000_000;
@@ -14,6 +15,7 @@ public final class DelayProbe {
     private final BackgroundBudget budget;
     private final EventLoop loop;
     private final LongUnaryOperator walWaitNanos;
+    private LongSupplier peerDelayNanos = () -> 0;
     private boolean appending;
     private boolean timerScheduled;
 
@@ -22,6 +24,10 @@ public final class DelayProbe {
         this.budget = budget;
         this.loop = loop;
         this.walWaitNanos = walWaitNanos;
+    }
+
+    public void setPeerDelaySource(LongSupplier delayNanos) {
+        peerDelayNanos = delayNanos;
     }
 
     /** Without appends there is no live traffic to protect, and the probe stops. */
@@ -42,8 +48,8 @@ public final class DelayProbe {
 
     private void recordSample(long deadlineNanos) {
         long nowNanos = loop.getClock().getMonotonicNanos();
-        boolean hasBackgroundWork =
-                budget.recordSample(loop, nowNanos - deadlineNanos, walWaitNanos.applyAsLong(nowNanos));
+        boolean hasBackgroundWork = budget.recordSample(
+                loop, nowNanos - deadlineNanos, walWaitNanos.applyAsLong(nowNanos), peerDelayNanos.getAsLong());
         scheduleSample(hasBackgroundWork ? INTERVAL_NANOS : IDLE_INTERVAL_NANOS);
     }
 }

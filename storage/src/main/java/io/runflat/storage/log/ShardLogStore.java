@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The logs of one shard and their periodic maintenance. Owned by the shard's event loop, except where noted. */
@@ -142,6 +143,11 @@ public final class ShardLogStore implements LogStore {
     @Override
     public void requestBudget(WorkClass workClass, long sizeBytes, Runnable onGranted) {
         services.context().budget().requestBytes(workClass, sizeBytes, () -> loop.execute(onGranted));
+    }
+
+    @Override
+    public void setPeerDelaySource(LongSupplier delayNanos) {
+        delayProbe.setPeerDelaySource(delayNanos);
     }
 
     @Override

@@ -116,6 +116,21 @@ final class BackgroundBudgetTest {
         assertThat(runWork(1_000, WorkClass.BACKFILL)).isGreaterThan(500);
     }
 
+    /** The model: above 100 MB/s a queue builds on the link, and each further MB/s adds 0.2 ms to the round trip. */
+    @Test
+    void workSettlesWhereItFillsTheNetwork() {
+        startAppends(100);
+        for (int step = 0; step < 600; step++) {
+            int mbPerSecond = 10 * runWork(100, WorkClass.BACKFILL);
+            long delayNanos = MILLISECOND + Math.max(0, mbPerSecond - 100) * 200_000L;
+            probe.setPeerDelaySource(() -> delayNanos);
+            if (step >= 100) {
+                assertThat(mbPerSecond).isBetween(60, 170);
+            }
+        }
+        assertThat(budget.getLimit().reason()).isEqualTo(Reason.PEER_DELAY);
+    }
+
     @Test
     void delayThatPrecedesTheWorkIsNotChargedToIt() {
         startAppends(3_000);
