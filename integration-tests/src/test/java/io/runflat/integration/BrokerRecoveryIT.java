@@ -84,7 +84,7 @@ class BrokerRecoveryIT {
     @Test
     void corruptSegmentIsNotServedAndIsRepairedFromAPeer() throws Exception {
         CheckedTopic topic = new CheckedTopic(cluster, "corrupt");
-        topic.appendValues(STORAGE_MEMORY_BYTES / 10_000, 10_000);
+        topic.appendRandomValues(STORAGE_MEMORY_BYTES / 10_000, 10_000);
         topic.waitUntilFullyReplicated();
         Path segment = LocalFiles.listTree(cluster.getNode(1).getDataDirectory()).stream()
                 .filter(file ->
@@ -96,12 +96,10 @@ class BrokerRecoveryIT {
             int originalByte = file.read();
             file.seek(CORRUPT_POSITION);
             file.write(~originalByte);
-
-            topic.assertLogHasAcknowledgedValues();
-
-            file.seek(CORRUPT_POSITION);
-            assertThat(file.read()).as("repaired byte of %s", segment).isEqualTo(originalByte);
         }
+
+        topic.assertLogHasAcknowledgedValues();
+        assertThat(cluster.readLog(1)).contains("Repaired corrupt-0");
     }
 
     @Test

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -32,9 +34,26 @@ final class CheckedTopic {
         clients.createTopic(new NewTopic(name, Map.of(0, cluster.getBrokerIds())));
     }
 
+    /** Returns text that a broker cannot compress much, for tests that depend on stored sizes. */
+    static String createRandomText(long seed, int length) {
+        return new SplittableRandom(seed)
+                .ints(length, '!', '~' + 1)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+    }
+
     void appendValues(int valueCount, int paddingLength) throws ExecutionException, InterruptedException {
+        appendPaddedValues(valueCount, _ -> "-".repeat(paddingLength));
+    }
+
+    void appendRandomValues(int valueCount, int paddingLength) throws ExecutionException, InterruptedException {
+        appendPaddedValues(valueCount, offset -> createRandomText(offset, paddingLength));
+    }
+
+    private void appendPaddedValues(int valueCount, IntFunction<String> paddingByOffset)
+            throws ExecutionException, InterruptedException {
         List<String> values = IntStream.range(acknowledgedValues.size(), acknowledgedValues.size() + valueCount)
-                .mapToObj(offset -> name + offset + "-".repeat(paddingLength))
+                .mapToObj(offset -> name + offset + paddingByOffset.apply(offset))
                 .toList();
         clients.produceValues(name, values, Map.of());
         acknowledgedValues.addAll(values);

@@ -54,7 +54,7 @@ class CorruptionIT {
         cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 1));
         commands = new OperatorCommands(directory, cluster);
         topic = new CheckedTopic(cluster, TOPIC_NAME);
-        topic.appendValues(RECORD_COUNT, 1_000);
+        topic.appendRandomValues(RECORD_COUNT, 1_000);
         for (int brokerId : cluster.getBrokerIds()) {
             assertThat(Waits.waitUntil(
                             JavaClients.TIMEOUT, () -> !listSegments(brokerId).isEmpty()))
@@ -162,7 +162,8 @@ class CorruptionIT {
         long startMs = System.currentTimeMillis();
         clients.createTopic(new NewTopic("filler", 1, (short) 3));
         while (checkpoints.stream().anyMatch(file -> file.lastModified() <= startMs)) {
-            clients.produceValues("filler", Collections.nCopies(200, "-".repeat(100_000)), Map.of());
+            clients.produceValues(
+                    "filler", Collections.nCopies(200, CheckedTopic.createRandomText(0, 100_000)), Map.of());
         }
         try (Admin admin = clients.createAdmin()) {
             admin.deleteTopics(List.of("filler")).all().get();

@@ -111,7 +111,7 @@ class OffsetsCorruptionIT {
                 .boxed()
                 .collect(Collectors.toMap(
                         index -> new TopicPartition(TOPIC_NAME, index),
-                        _ -> new OffsetAndMetadata(offset, "m".repeat(4_000))));
+                        index -> new OffsetAndMetadata(offset, CheckedTopic.createRandomText(index, 4_000))));
         admin.alterConsumerGroupOffsets(GROUP_ID, offsets).all().get();
     }
 

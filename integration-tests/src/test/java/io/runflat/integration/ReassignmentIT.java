@@ -151,7 +151,7 @@ class ReassignmentIT {
                         .boxed()
                         .collect(Collectors.toMap(index -> index, _ -> List.of(1, 2, 3)))));
         List<String> values = IntStream.range(0, 192)
-                .mapToObj(index -> index + "-".repeat(VALUE_BYTES))
+                .mapToObj(index -> index + CheckedTopic.createRandomText(index, VALUE_BYTES))
                 .toList();
         clients.produceValues(name, values, Map.of());
         return values;

@@ -2,9 +2,12 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -182,7 +185,7 @@ class RepairTest {
     }
 
     private OffsetRange loseRange() throws IOException {
-        corruptSegment(first, 10_000);
+        corruptSegment(first, findIndexedPosition(first, FIRST_PRODUCER_RECORD_COUNT - 1));
         second.crash();
         wipeReplica(third);
         wipeReplica(second);
@@ -212,6 +215,19 @@ class RepairTest {
 
     private static void corruptSegment(TestBroker broker, long position) throws IOException {
         broker.fileSystem.corruptByte(findFile(broker, ".log"), position);
+    }
+
+    /** Returns the position of the last index entry at or below {@code offset}. An entry has 28 bytes and starts with both. */
+    private static long findIndexedPosition(TestBroker broker, long offset) throws IOException {
+        ByteBuffer slots = ByteBuffer.allocate(1_024);
+        try (FileHandle file = broker.fileSystem.openFile(findFile(broker, ".index"), FileSystem.OpenMode.BUFFERED)) {
+            file.read(slots, 0);
+        }
+        int index = 28;
+        while (slots.getLong(index + 28) <= offset) {
+            index += 28;
+        }
+        return slots.getLong(index + Long.BYTES);
     }
 
     private static Path findFile(TestBroker broker, String suffix) {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
 /** A broker's storage and replication on a simulated disk and network. */
@@ -185,7 +186,10 @@ final class TestBroker {
                 .writeShort(producerEpoch)
                 .writeInt(sequence)
                 .writeInt(1);
-        batch.writeLong(value).writeZero(batch.writableBytes());
+        // Random bytes keep the segments near the size of their batches.
+        byte[] filling = new byte[batch.writableBytes() - Long.BYTES];
+        new SplittableRandom(value).nextBytes(filling);
+        batch.writeLong(value).writeBytes(filling);
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
         return batch;
     }

@@ -40,7 +40,8 @@ public interface LogRanges {
      * Reads about 1 MiB, from the batch that contains {@code offset} to at most {@code endOffset}, as background I/O that
      * bypasses the caches. {@code callback} never runs inline.
      */
-    void readRange(long offset, long endOffset, WorkClass workClass, Consumer<RangeData> callback);
+    void readRange(
+            long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback);
 
     /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
     RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);

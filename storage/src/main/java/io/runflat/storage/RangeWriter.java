@@ -14,7 +14,7 @@ public interface RangeWriter {
     long getEndOffset();
 
     /**
-     * Copies {@code data} and writes its longest valid prefix: batches that continue from {@link #getEndOffset}, match the
+     * Copies {@code data} and writes its longest valid prefix: batches or blocks that continue from {@link #getEndOffset}, match the
      * log's epoch history and end within the writer's range. On a full disk it writes nothing.
      */
     void appendData(ByteBuf data, Runnable onWritten);

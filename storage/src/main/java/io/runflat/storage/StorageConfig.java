@@ -89,7 +89,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
      * @param flushRunBytes a log with this much committed data in memory is flushed
      * @param relogLimitBytes a checkpoint copies less committed data than this instead of syncing a segment for it
      * @param maxFileSyncCount a checkpoint with more segments to sync syncs the whole volume once, where that is supported
-     * @param indexIntervalBytes the distance between index entries in new segments
+     * @param indexIntervalBytes the distance between index entries in new segments, and the size of the batches in a compressed block
      * @param reservedDiskBytes the free space below which the directory is full
      */
     public record Segments(

@@ -28,6 +28,7 @@ final class CrashModelTest {
 
         assertThat(CodeProbes.getCounts())
                 .containsKeys(
+                        "storage.block_read",
                         "storage.checkpoint",
                         "storage.cold_read",
                         "storage.copy_file_read",

@@ -248,7 +248,10 @@ final class RecoveryTest {
     @Test
     void unreadableStateIsKeptUntilItsPartitionsAreConfirmed() throws IOException {
         List<TestBatch> batches = new ArrayList<>(storage.appendCommittedBatches(storage.createLog(1), 200, 3_000));
-        batches.addAll(writeBatchesAndLosePower(200));
+        // The headers of smaller batches would make them compressible, and then the files would not contain their
+        // bytes.
+        batches.addAll(storage.appendCommittedBatches(storage.createLog(0), 200, 1_000));
+        storage.losePower();
         storage.fileSystem.corruptByte(CHECKPOINT, 0);
         storage.startDirectory();
         storage.appendCommittedBatches(storage.createLog(2), 2_000, 500);

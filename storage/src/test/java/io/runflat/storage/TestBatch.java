@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import java.util.SplittableRandom;
 
-/** A batch whose payload is determined by its fields. */
+/** A batch whose payload is determined by its fields. The payload is random, unless the batch is {@link #isCompressible}. */
 record TestBatch(
         int epoch,
         long baseOffset,
@@ -16,8 +16,14 @@ record TestBatch(
         long producerId,
         int baseSequence) {
 
+    static final int COMPRESSIBLE_REMAINDER = 7;
+
     static TestBatch createNext(PartitionLog log, int sizeBytes, long timestampMs) {
         return new TestBatch(log.getEndEpoch(), log.getEndOffset(), 1, sizeBytes, timestampMs, -1, -1);
+    }
+
+    boolean isCompressible() {
+        return sizeBytes % 8 == COMPRESSIBLE_REMAINDER;
     }
 
     long getEndOffset() {
@@ -27,6 +33,9 @@ record TestBatch(
     ByteBuf encodeBatch() {
         byte[] bytes = new byte[sizeBytes];
         new SplittableRandom(baseOffset * 31 + epoch + timestampMs).nextBytes(bytes);
+        for (int index = 0; isCompressible() && index < bytes.length; index++) {
+            bytes[index] &= 1;
+        }
         ByteBuf buffer = Unpooled.wrappedBuffer(bytes).clear();
         buffer.writeLong(baseOffset).writeInt(sizeBytes - 12).writeInt(epoch).writeByte(RecordBatches.MAGIC);
         buffer.writeInt(0)

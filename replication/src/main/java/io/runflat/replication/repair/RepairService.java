@@ -10,6 +10,7 @@ import io.runflat.replication.protocol.RepairResponse;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
+import io.runflat.storage.RangeEncoding;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import java.util.function.Function;
@@ -52,12 +53,16 @@ public final class RepairService implements ConnectionListener {
         long offset = request.anchorOffset() > request.offset()
                 ? Math.max(request.offset(), log.getRanges().findRangeStart(request.anchorOffset()))
                 : request.offset();
-        log.getRanges().readRange(offset, request.endOffset(), request.purpose().getWorkClass(), data -> {
-            int leaderEpoch = data instanceof RangeData.Records records
-                    ? log.getEpochHistory().findEpochOfOffset(records.range().startOffset())
-                    : LogPosition.NO_EPOCH;
-            sendResponse(request, new RepairResponse(log.getStartOffset(), offset, leaderEpoch, data));
-        });
+        RangeEncoding encoding = connection.getProtocolVersion() == 1 ? RangeEncoding.BATCHES : RangeEncoding.STORED;
+        log.getRanges()
+                .readRange(
+                        offset, request.endOffset(), encoding, request.purpose().getWorkClass(), data -> {
+                            int leaderEpoch = data instanceof RangeData.Records records
+                                    ? log.getEpochHistory()
+                                            .findEpochOfOffset(records.range().startOffset())
+                                    : LogPosition.NO_EPOCH;
+                            sendResponse(request, new RepairResponse(log.getStartOffset(), offset, leaderEpoch, data));
+                        });
     }
 
     @Override

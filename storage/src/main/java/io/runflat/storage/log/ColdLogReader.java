@@ -73,7 +73,8 @@ final class ColdLogReader {
                     ? previous.endPosition
                     : SegmentQuery.UNKNOWN_POSITION;
             int sizeBytes = cache.getReadAheadBytes();
-            long costBytes = BackgroundBudget.computeOperationCost(Math.min(sizeBytes, extent.getSizeBytes()));
+            long costBytes =
+                    BackgroundBudget.computeOperationCost(extent.segment().estimateStoredBytes(sizeBytes));
             long tailPosition = log.state.tail.getEndPosition();
             long growthBytes = previous == null
                     ? 0

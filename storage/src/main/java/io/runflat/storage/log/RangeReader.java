@@ -6,6 +6,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
+import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.WriteTimes;
 import io.runflat.storage.memory.Chunk;
@@ -37,18 +38,22 @@ final class RangeReader {
         this.damage = damage;
     }
 
-    void readRange(long offset, long endOffset, WorkClass workClass, Consumer<RangeData> callback) {
+    void readRange(
+            long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback) {
         Extent extent = state.extents.findExtent(Math.max(offset, state.getStartOffset()));
-        Runnable onGranted = () -> loop.execute(() -> startRead(offset, endOffset, callback));
+        Runnable onGranted = () -> loop.execute(() -> startRead(offset, endOffset, encoding, callback));
         if (extent != null && extent.isHeld()) {
-            long sizeBytes = Math.min(getMaxBytes(), extent.estimateBytes(offset, endOffset));
+            long batchBytes = Math.min(
+                    extent.estimateBytes(offset, endOffset),
+                    encoding == RangeEncoding.STORED ? Long.MAX_VALUE : getMaxBytes());
+            long sizeBytes = Math.min(getMaxBytes(), extent.segment().estimateStoredBytes(batchBytes));
             services.context().budget().requestOperation(workClass, sizeBytes, onGranted);
         } else {
             onGranted.run();
         }
     }
 
-    private void startRead(long requestedOffset, long endOffset, Consumer<RangeData> callback) {
+    private void startRead(long requestedOffset, long endOffset, RangeEncoding encoding, Consumer<RangeData> callback) {
         long offset = Math.max(requestedOffset, state.getStartOffset());
         Extent extent = state.extents.findExtent(offset);
         long damageEndOffset = state.integrity.findEndOfDamage(offset);
@@ -61,15 +66,18 @@ final class RangeReader {
         } else if (damageEndOffset > offset) {
             readTail(offset, endOffset, damageEndOffset, callback);
         } else {
-            readExtent(extent, offset, endOffset, callback);
+            readExtent(extent, offset, endOffset, encoding, callback);
         }
     }
 
-    private void readExtent(Extent extent, long offset, long endOffset, Consumer<RangeData> callback) {
+    private void readExtent(
+            Extent extent, long offset, long endOffset, RangeEncoding encoding, Consumer<RangeData> callback) {
         Segment segment = extent.segment();
         long position =
                 hintSegmentId == segment.id() && hintOffset == offset ? hintPosition : SegmentQuery.UNKNOWN_POSITION;
-        SegmentQuery query = new SegmentQuery.ReadBatches(offset, position, getMaxBytes());
+        SegmentQuery query = encoding == RangeEncoding.STORED
+                ? new SegmentQuery.ReadStored(offset, position, getMaxBytes())
+                : new SegmentQuery.ReadBatches(offset, position, getMaxBytes());
         services.segmentReader()
                 .submitQuery(
                         extent.limitTo(endOffset),
@@ -77,17 +85,11 @@ final class RangeReader {
                         query,
                         result -> loop.execute(() -> {
                             if (result instanceof ReadResult.Batches(Chunk chunk, long endPosition)) {
-                                hintSegmentId = segment.id();
-                                hintOffset = chunk.getEndOffset();
-                                hintPosition = endPosition;
                                 ByteBuf data = chunk.getBuffer().slice(0, chunk.getSizeBytes());
                                 OffsetRange range = new OffsetRange(chunk.getBaseOffset(), chunk.getEndOffset());
-                                try {
-                                    callback.accept(
-                                            new RangeData.Records(data, range, extent.endOffset(), segment.getTimes()));
-                                } finally {
-                                    chunk.releaseBuffer();
-                                }
+                                deliverData(extent, new ReadResult.Stored(data, range, endPosition), callback);
+                            } else if (result instanceof ReadResult.Stored stored) {
+                                deliverData(extent, stored, callback);
                             } else if (result instanceof ReadResult.Corrupt corrupt && log.containsExtent(extent)) {
                                 damage.recordCorruption(extent, corrupt);
                                 readTail(
@@ -96,6 +98,21 @@ final class RangeReader {
                                 callback.accept(new RangeData.Unavailable());
                             }
                         }));
+    }
+
+    private void deliverData(Extent extent, ReadResult.Stored stored, Consumer<RangeData> callback) {
+        hintSegmentId = extent.segment().id();
+        hintOffset = stored.range().endOffset();
+        hintPosition = stored.endPosition();
+        try {
+            callback.accept(new RangeData.Records(
+                    stored.data(),
+                    stored.range(),
+                    extent.endOffset(),
+                    extent.segment().getTimes()));
+        } finally {
+            stored.data().release();
+        }
     }
 
     /** Reports {@code missingEndOffset} if the tail lacks {@code offset}. */

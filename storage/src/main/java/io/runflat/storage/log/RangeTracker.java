@@ -8,6 +8,7 @@ import io.runflat.storage.LogRanges;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
+import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.RangeWriter;
 import io.runflat.storage.WorkClass;
 import io.runflat.storage.memory.LogTail;
@@ -97,8 +98,9 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
-    public void readRange(long offset, long endOffset, WorkClass workClass, Consumer<RangeData> callback) {
-        reader.readRange(offset, endOffset, workClass, callback);
+    public void readRange(
+            long offset, long endOffset, RangeEncoding encoding, WorkClass workClass, Consumer<RangeData> callback) {
+        reader.readRange(offset, endOffset, encoding, workClass, callback);
     }
 
     @Override

@@ -32,6 +32,7 @@ final class ReplacementWriter implements RangeWriter {
 
     /** Runs on the background loop. */
     private interface FileOperation<T> {
+        @Nullable
         T runOperation(SegmentWriter writer) throws IOException;
     }
 
@@ -138,8 +139,7 @@ final class ReplacementWriter implements RangeWriter {
     }
 
     /** {@code callback} receives null if the disk is full or the result is no longer needed. Then the next operation starts. */
-    private <T> void runFileOperation(
-            int sizeBytes, FileOperation<@Nullable T> operation, Consumer<@Nullable T> callback) {
+    private <T> void runFileOperation(int sizeBytes, FileOperation<T> operation, Consumer<@Nullable T> callback) {
         Consumer<@Nullable T> completion = result -> loop.execute(() -> {
             callback.accept(result);
             operations.remove();

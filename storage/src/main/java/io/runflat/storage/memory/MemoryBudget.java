@@ -46,7 +46,7 @@ public final class MemoryBudget {
     }
 
     /** The capacity is one of eight sizes per power of two, so that the allocator can reuse the buffer. */
-    ByteBuf allocateBuffer(int minCapacityBytes) {
+    public ByteBuf allocateBuffer(int minCapacityBytes) {
         int unitBytes = Math.max(config.minChunkBytes(), Integer.highestOneBit(minCapacityBytes) / 8);
         int capacityBytes = Math.ceilDiv(minCapacityBytes, unitBytes) * unitBytes;
         return allocator.buffer(capacityBytes, capacityBytes);

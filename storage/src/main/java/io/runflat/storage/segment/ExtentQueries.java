@@ -1,8 +1,10 @@
 package io.runflat.storage.segment;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.BatchVisitor;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.MemoryBudget;
 import java.io.IOException;
@@ -30,6 +32,7 @@ final class ExtentQueries {
     ReadResult runQuery(SegmentQuery query) throws IOException {
         return switch (query) {
             case SegmentQuery.ReadBatches read -> readBatches(read);
+            case SegmentQuery.ReadStored read -> readStored(read);
             case SegmentQuery.Verify verify -> new SegmentVerifier(scanner, extent, verify).verifyBatches();
             case SegmentQuery.FindTimestamp find -> findTimestamp(find.timestampMs(), find.fromOffset());
             case SegmentQuery.FindMaxTimestamp find -> findMaxTimestamp(find.fromOffset());
@@ -59,7 +62,7 @@ final class ExtentQueries {
     }
 
     private ReadResult readBatches(SegmentQuery.ReadBatches read) throws IOException {
-        if (!seekToBatch(read) || !scanner.loadBatch()) {
+        if (!seekToBatch(read.offset(), read.positionHint()) || !scanner.loadBatch()) {
             return describeCorruption();
         }
         if (scanner.isAtPlaceholder()) {
@@ -67,17 +70,23 @@ final class ExtentQueries {
         }
         int capacityBytes = chooseChunkBytes(read);
         RecordBatches.BatchHandler appender = (buffer, index) -> {
+            int sizeBytes = RecordBatches.getSize(buffer, index);
             if (chunk == null) {
-                chunk = budget.allocateChunk(capacityBytes, RecordBatches.getBaseOffset(buffer, index));
+                chunk = budget.allocateChunk(
+                        Math.max(capacityBytes, sizeBytes), RecordBatches.getBaseOffset(buffer, index));
+            } else if (!chunk.hasSpace(sizeBytes)) {
+                return false;
             }
-            chunk.appendBatch(buffer, index, RecordBatches.getSize(buffer, index));
+            chunk.appendBatch(buffer, index, sizeBytes);
             return true;
         };
-        scanner.visitBatches(read.offset(), appender);
+        boolean isWhole = scanner.visitBatches(read.offset(), appender);
         Chunk result = Objects.requireNonNull(chunk);
-        long endPosition = scanner.getNextPosition();
+        // With many readers, the requested size is less than a block.
+        long endPosition = isWhole ? scanner.getNextPosition() : scanner.getPreviousPosition();
         try {
-            while (scanner.nextBatch(allowsFurtherRead(result))
+            while (isWhole
+                    && scanner.nextBatch(allowsFurtherRead(result.getSizeBytes(), result.getCapacityBytes()))
                     && !scanner.isAtPlaceholder()
                     && result.hasSpace(scanner.getBatchBytes())
                     && scanner.loadBatch()) {
@@ -91,30 +100,85 @@ final class ExtentQueries {
         return new ReadResult.Batches(result, endPosition);
     }
 
-    /** A query is paced and allocated by its requested size, so a run of copied batches must not leave it nearly empty. */
-    private boolean allowsFurtherRead(Chunk result) {
-        return segment.hasReferences() && result.getSizeBytes() < result.getCapacityBytes() / 2;
+    private ReadResult readStored(SegmentQuery.ReadStored read) throws IOException {
+        scanner.disableReadScaling();
+        if (!seekToBatch(read.offset(), read.positionHint()) || !prepareCopy(read.offset())) {
+            return describeCorruption();
+        }
+        if (scanner.isAtPlaceholder()) {
+            return describePlaceholder();
+        }
+        int maxBytes = (int) Math.min(read.sizeBytes(), segment.estimateStoredBytes(Long.MAX_VALUE));
+        ByteBuf data = budget.allocateBuffer(Math.max(maxBytes, measureCopy(read.offset())));
+        long endOffset;
+        long endPosition;
+        try {
+            do {
+                copyData(read.offset(), data);
+                endOffset = Math.min(scanner.getNextOffset(), extent.endOffset());
+                endPosition = scanner.getNextPosition();
+            } while (scanner.nextBatch(allowsFurtherRead(data.writerIndex(), maxBytes))
+                    && !scanner.isAtPlaceholder()
+                    && data.isWritable(measureCopy(read.offset()))
+                    && prepareCopy(read.offset()));
+        } catch (IOException e) {
+            data.release();
+            throw e;
+        }
+        BlockHeader first = BlockHeader.decodeHeader(data, 0, data.writerIndex());
+        long startOffset = first != null ? first.baseOffset() : RecordBatches.getBaseOffset(data, 0);
+        return new ReadResult.Stored(data, new OffsetRange(startOffset, endOffset), endPosition);
+    }
+
+    private @Nullable ByteBuf findWholeBlock(long fromOffset) {
+        return scanner.isAtPartialBlock(fromOffset) ? null : scanner.getStoredBlock();
+    }
+
+    private int measureCopy(long fromOffset) {
+        ByteBuf block = findWholeBlock(fromOffset);
+        return block != null ? block.readableBytes() : scanner.getBatchBytes();
+    }
+
+    private boolean prepareCopy(long fromOffset) throws IOException {
+        return findWholeBlock(fromOffset) != null || scanner.loadBatch();
+    }
+
+    private void copyData(long fromOffset, ByteBuf output) {
+        ByteBuf block = findWholeBlock(fromOffset);
+        if (block != null) {
+            output.writeBytes(block);
+        } else {
+            scanner.visitBatches(fromOffset, (buffer, index) -> {
+                output.writeBytes(buffer, index, RecordBatches.getSize(buffer, index));
+                return true;
+            });
+        }
+    }
+
+    /** A query is paced and allocated by its requested size, so data that is less dense than the mean must not leave it nearly empty. */
+    private boolean allowsFurtherRead(int sizeBytes, int capacityBytes) {
+        return segment.isDense() && sizeBytes < capacityBytes / 2;
     }
 
     private int chooseChunkBytes(SegmentQuery.ReadBatches read) {
-        if (segment.hasReferences()) {
-            return (int) Math.max(scanner.getBatchBytes(), Math.min(read.sizeBytes(), segment.batchBytes()));
+        if (segment.isDense() || !scanner.isInline()) {
+            return (int) Math.min(read.sizeBytes(), segment.batchBytes());
         }
         long remainingBytes = segment.endPosition() - scanner.getNextPosition() + scanner.getBatchBytes();
         return (int) Math.min(scanner.getWindow().capacity() - scanner.getBatchIndex(), remainingBytes);
     }
 
-    private boolean seekToBatch(SegmentQuery.ReadBatches read) throws IOException {
-        if (read.positionHint() != SegmentQuery.UNKNOWN_POSITION) {
-            scanner.seekTo(read.offset(), read.positionHint());
-            // The previous read may have ended inside a gap batch, so a mismatch here does not prove corruption.
+    private boolean seekToBatch(long offset, long positionHint) throws IOException {
+        if (positionHint != SegmentQuery.UNKNOWN_POSITION) {
+            scanner.seekTo(offset, positionHint);
+            // The previous read may have ended at the limit of its range, so a mismatch here does not prove corruption.
             if (scanner.nextBatch(true)) {
                 return true;
             }
         }
-        scanner.seekToLastEntry(entry -> entry.offset() <= read.offset());
+        scanner.seekToLastEntry(entry -> entry.offset() <= offset);
         while (scanner.nextBatch(true)) {
-            if (scanner.getNextOffset() > read.offset()) {
+            if (scanner.getNextOffset() > offset) {
                 return true;
             }
         }
@@ -149,8 +213,18 @@ final class ExtentQueries {
     private ReadResult findMaxTimestamp(long fromOffset) throws IOException {
         scanner.seekToLastEntry(entry -> entry.offset() <= fromOffset);
         while (scanner.nextBatch(true)) {
-            if (scanner.getNextOffset() > fromOffset) {
+            if (scanner.getNextOffset() <= fromOffset) {
+                continue;
+            }
+            if (!scanner.isAtPartialBlock(fromOffset)) {
                 maxTimestampMs = Math.max(maxTimestampMs, scanner.getBatchTimestampMs());
+            } else if (scanner.loadBatch()) {
+                scanner.visitBatches(fromOffset, (buffer, index) -> {
+                    maxTimestampMs = Math.max(maxTimestampMs, RecordBatches.getMaxTimestamp(buffer, index));
+                    return true;
+                });
+            } else {
+                break;
             }
         }
         return scanner.isAtEnd() ? new ReadResult.MaxTimestamp(maxTimestampMs) : describeCorruption();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadBuffer {
     private final MonitoredLoop loop;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
-    private @Nullable ReadBuffer referenceBuffer;
+    private @Nullable ReadBuffer batchBuffer;
 
     ReadBuffer(MonitoredLoop loop) {
         this.loop = loop;
@@ -19,12 +19,12 @@ final class ReadBuffer {
         return loop;
     }
 
-    /** A second buffer, so that reading a referenced batch preserves the window of its segment. */
-    ReadBuffer getReferenceBuffer() {
-        if (referenceBuffer == null) {
-            referenceBuffer = new ReadBuffer(loop);
+    /** A second buffer, so that reading a referenced batch or decompressing a block preserves the window of its segment. */
+    ReadBuffer getBatchBuffer() {
+        if (batchBuffer == null) {
+            batchBuffer = new ReadBuffer(loop);
         }
-        return referenceBuffer;
+        return batchBuffer;
     }
 
     /** Returns a buffer of exactly {@code sizeBytes} for the next read, which invalidates the previous result. */

@@ -1,5 +1,7 @@
 package io.runflat.storage.segment;
 
+import io.netty.buffer.ByteBuf;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.memory.Chunk;
 import java.util.List;
 
@@ -8,9 +10,12 @@ public sealed interface ReadResult {
     /**
      * Verified batches. The receiver owns {@code chunk}.
      *
-     * @param endPosition the file position after the last batch
+     * @param endPosition the file position at which the next read starts
      */
     record Batches(Chunk chunk, long endPosition) implements ReadResult {}
+
+    /** Verified batches and compressed blocks. The receiver owns {@code data}. */
+    record Stored(ByteBuf data, OffsetRange range, long endPosition) implements ReadResult {}
 
     record FoundBatch(byte[] batch) implements ReadResult {}
 

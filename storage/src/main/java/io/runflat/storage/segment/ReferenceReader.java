@@ -41,7 +41,7 @@ record ReferenceReader(DirectoryContext context, Segment segment, EpochHistory e
         long blockPosition = Blocks.alignDown(position);
         int index = (int) (position - blockPosition);
         int endIndex = index + reference.sizeBytes();
-        ByteBuffer buffer = readBuffer.getReferenceBuffer().prepareBuffer((int) Blocks.alignUp(endIndex));
+        ByteBuffer buffer = readBuffer.getBatchBuffer().prepareBuffer((int) Blocks.alignUp(endIndex));
         try (FileHandle file = context.fileSystem().openFile(path, FileSystem.OpenMode.DIRECT_READ)) {
             if (file.read(buffer, blockPosition) < endIndex) {
                 return null;

@@ -14,12 +14,12 @@ import java.util.HexFormat;
 import java.util.OptionalLong;
 
 /**
- * An immutable description of a prefix of a segment file. The file holds a header and then runs of batches and
- * {@link BatchReference references}; each run is padded to a block boundary, so that no append rewrites a block.
+ * An immutable description of a prefix of a segment file. The file holds a header and then runs of batches,
+ * {@link BlockHeader compressed blocks} and {@link BatchReference references}; each run is padded to a block boundary, so that no append rewrites a block.
  *
  * @param id never reused, and the salt of the index checksums
  * @param endPosition the file position after the last batch, or 0 if there is no file
- * @param batchBytes the size of the batches, including the referenced ones
+ * @param batchBytes the size of the batches, including the referenced ones and before compression
  * @param createdMs the local wall-clock time of the first write, which only decides when the next segment starts
  * @param writeTimeMs an upper bound, by the {@link ClusterClock}, of the time at which the last batch was committed
  * @param compactionTimeMs see {@link WriteTimes}
@@ -117,6 +117,17 @@ public record Segment(
 
     public boolean canReference(int sharedFileIndex, StorageConfig.Sharing config) {
         return !hasReferences() || config.isWithinSpan(firstSharedIndex, sharedFileIndex);
+    }
+
+    /** Estimates how much a read of {@code sizeBytes} of batches takes from the disk. */
+    public long estimateStoredBytes(long sizeBytes) {
+        double fraction = Math.min(1, (double) (endPosition + sharedBytes) / Math.max(1, batchBytes));
+        return (long) Math.ceil(fraction * Math.min(sizeBytes, batchBytes));
+    }
+
+    /** Whether references or compression make the file smaller than its batches. */
+    boolean isDense() {
+        return hasReferences() || batchBytes > endPosition;
     }
 
     boolean hasReferences() {

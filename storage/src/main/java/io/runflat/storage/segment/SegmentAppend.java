@@ -3,6 +3,7 @@ package io.runflat.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.ClusterClock;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.file.BlockWriter;
 import io.runflat.storage.file.Blocks;
@@ -13,10 +14,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one append to a segment: batches or references to them, index slots and the new description. */
+/** Encodes one append to a segment: batches, compressed blocks or references, index slots and the new description. */
 final class SegmentAppend {
     private final DirectoryContext context;
     private final SharedFiles sharedFiles;
+    private final BlockBuilder pending;
     private final Segment segment;
     private final List<BatchLocation> locations;
     private final ByteBuf slots = Unpooled.buffer();
@@ -31,9 +33,16 @@ final class SegmentAppend {
     private long sharedBytes;
 
     /** {@code locations} is in offset order, and starts within or after the first run. */
-    SegmentAppend(DirectoryContext context, SharedFiles sharedFiles, Segment segment, List<BatchLocation> locations) {
+    SegmentAppend(
+            DirectoryContext context,
+            SharedFiles sharedFiles,
+            BlockBuilder pending,
+            Segment segment,
+            List<BatchLocation> locations) {
         this.context = context;
         this.sharedFiles = sharedFiles;
+        this.pending = pending;
+        pending.clearBatches();
         this.segment = segment;
         this.locations = locations;
         this.nextSlotPosition = getFirstSlot() * segment.indexIntervalBytes();
@@ -52,24 +61,48 @@ final class SegmentAppend {
         return slots.nioBuffer();
     }
 
-    /** {@code view} has the bytes of whole batches, which start at {@code startIndex} of {@code buffer}. */
-    void writeBatches(ByteBuf buffer, int startIndex, ByteBuffer view, BlockWriter output) throws IOException {
-        int length = view.remaining();
-        ByteBuffer unwritten = view.slice();
-        endPosition = output.getPosition();
-        for (int index = startIndex; index < startIndex + length; ) {
+    /** {@code view} has whole batches and verified blocks, which start at {@code startIndex} of {@code buffer}. */
+    void writeData(ByteBuf buffer, int startIndex, ByteBuffer view, BlockWriter output) throws IOException {
+        int endIndex = startIndex + view.remaining();
+        for (int index = startIndex; index < endIndex; ) {
+            int viewIndex = view.position() + index - startIndex;
+            BlockHeader copied = BlockHeader.decodeHeader(buffer, index, endIndex);
+            if (copied != null) {
+                writePendingBatches(output);
+                writeBlock(copied, view.slice(viewIndex + BlockHeader.SIZE, copied.payloadBytes()), output);
+                index += copied.getStoredBytes();
+                continue;
+            }
             int size = RecordBatches.getSize(buffer, index);
             BatchReference reference = createReference(buffer, index);
-            if (reference != null) {
-                output.putBytes(unwritten.limit(index - startIndex));
-                output.putBytes(reference.encodeReference(segment.id()));
-                unwritten.limit(length).position(index - startIndex + size);
+            if (reference != null || !pending.canAddBatch(buffer, index)) {
+                writePendingBatches(output);
             }
-            endPosition += reference != null ? BatchReference.SIZE : size;
-            indexBatch(buffer, index, size);
+            if (reference == null && pending.canAddBatch(buffer, index)) {
+                pending.addBatch(view, viewIndex, size);
+            } else {
+                output.putBytes(
+                        reference != null ? reference.encodeReference(segment.id()) : view.slice(viewIndex, size));
+                indexBatch(buffer, index, output.getPosition());
+            }
             index += size;
         }
-        output.putBytes(unwritten);
+    }
+
+    /** Ends the current block. Required after the last {@link #writeData}. */
+    void writePendingBatches(BlockWriter output) throws IOException {
+        BlockHeader header = pending.compressBatches();
+        if (header != null) {
+            CodeProbes.recordHit("storage.block_compressed");
+            writeBlock(header, pending.getPayload(), output);
+        } else {
+            ByteBuf batches = pending.getBatches();
+            for (int index = 0; index < batches.capacity(); index += RecordBatches.getSize(batches, index)) {
+                indexBatch(batches, index, output.getPosition() + index + RecordBatches.getSize(batches, index));
+            }
+            output.putBytes(batches.nioBuffer());
+        }
+        pending.clearBatches();
     }
 
     Segment describeSegment() {
@@ -111,11 +144,27 @@ final class SegmentAppend {
         return reference;
     }
 
-    private void indexBatch(ByteBuf buffer, int index, int size) {
-        endOffset = RecordBatches.getEndOffset(buffer, index);
-        batchBytes += size;
+    private void writeBlock(BlockHeader header, ByteBuffer payload, BlockWriter output) throws IOException {
+        output.putBytes(header.encodeHeader());
+        output.putBytes(payload);
+        indexRecord(header.endOffset(), output.getPosition(), header.batchBytes(), header.maxTimestampMs());
+    }
+
+    private void indexBatch(ByteBuf buffer, int index, long nextPosition) {
+        int size = RecordBatches.getSize(buffer, index);
         maxBatchBytes = Math.max(maxBatchBytes, size);
-        maxTimestampMs = Math.max(maxTimestampMs, RecordBatches.getMaxTimestamp(buffer, index));
+        indexRecord(
+                RecordBatches.getEndOffset(buffer, index),
+                nextPosition,
+                size,
+                RecordBatches.getMaxTimestamp(buffer, index));
+    }
+
+    private void indexRecord(long nextOffset, long nextPosition, int sizeBytes, long timestampMs) {
+        endOffset = nextOffset;
+        endPosition = nextPosition;
+        batchBytes += sizeBytes;
+        maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
         for (; nextSlotPosition <= endPosition; nextSlotPosition += segment.indexIntervalBytes()) {
             slots.writeBytes(new IndexEntry(endOffset, endPosition, maxTimestampMs).encodeEntry(segment.id()));
         }

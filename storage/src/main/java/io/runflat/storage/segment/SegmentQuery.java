@@ -13,6 +13,9 @@ public sealed interface SegmentQuery {
      */
     record ReadBatches(long offset, long positionHint, int sizeBytes) implements SegmentQuery {}
 
+    /** Like {@link ReadBatches}, but whole compressed blocks stay compressed, and {@code sizeBytes} counts them so. */
+    record ReadStored(long offset, long positionHint, int sizeBytes) implements SegmentQuery {}
+
     /**
      * Checks the batches from the one that contains {@code fromOffset}, until it reaches {@code toOffset} or has read about
      * {@code sizeBytes}. It continues after corruption.

@@ -37,6 +37,7 @@ public final class SegmentReader {
         Segment segment = extent.segment();
         int readBytes = switch (query) {
             case SegmentQuery.ReadBatches read -> read.sizeBytes();
+            case SegmentQuery.ReadStored read -> read.sizeBytes();
             case SegmentQuery.Verify verify ->
                 Math.min(verify.sizeBytes(), context.config().segments().ioBytes());
             default ->

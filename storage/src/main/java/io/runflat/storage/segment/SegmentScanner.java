@@ -17,9 +17,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over the batches of an extent and verifies every byte. The batch checksum omits three fields: the base offset
+ * Iterates over the batches, references and compressed blocks of an extent, and verifies every byte. The batch checksum omits three fields: the base offset
  * must continue the previous batch, the leader epoch must match the epoch history, and a wrong length fails the checksum.
- * A missing or short file looks like corruption. A referenced batch is read only by {@link #loadBatch}.
+ * A missing or short file looks like corruption. Only {@link #loadBatch} reads a referenced batch or decompresses a block.
+ * The "current batch" of a block is all of its batches.
  */
 final class SegmentScanner implements Closeable {
     /** The first read of a segment with references assumes its mean density. Copied batches need larger reads. */
@@ -40,11 +41,14 @@ final class SegmentScanner implements Closeable {
     private long nextPosition;
     private int batchIndex;
     private @Nullable BatchReference reference;
-    private long positionBeforeReference;
-    private ByteBuf referencedBatch = Unpooled.EMPTY_BUFFER;
+    private @Nullable BlockHeader block;
+    private long previousPosition;
 
-    /** Not null if the reference at the next offset is intact, but its batch is not. */
-    private @Nullable IndexEntry endOfBrokenReference;
+    /** The content of the current reference or block. */
+    private ByteBuf loadedBatches = Unpooled.EMPTY_BUFFER;
+
+    /** Not null if the reference or block at the next offset is intact, but its content is not. */
+    private @Nullable IndexEntry endOfBrokenContent;
 
     SegmentScanner(DirectoryContext context, Extent extent, EpochHistory epochs, ReadBuffer readBuffer, int readBytes)
             throws IOException {
@@ -54,12 +58,17 @@ final class SegmentScanner implements Closeable {
         this.epochs = epochs;
         this.readBuffer = readBuffer;
         this.maxReadBytes = readBytes;
-        this.readBytes = segment.hasReferences() ? scaleReadBytes(segment, readBytes) : readBytes;
+        this.readBytes = scaleReadBytes(segment, readBytes);
         this.file = openIfPresent(context, segment);
     }
 
-    /** A small part of the file describes {@code readBytes} of batches. The constant term shortens seeks. */
+    /** A small part of the file describes {@code readBytes} of batches. With references, the constant term shortens seeks. */
     private static int scaleReadBytes(Segment segment, int readBytes) {
+        if (!segment.hasReferences()) {
+            return segment.isDense()
+                    ? (int) Math.min(readBytes, segment.estimateStoredBytes(readBytes) + FileSystem.BLOCK_SIZE)
+                    : readBytes;
+        }
         long scaledBytes = 2L * readBytes * segment.endPosition() / segment.batchBytes();
         return (int) Math.min(readBytes, scaledBytes + segment.indexIntervalBytes() / 4);
     }
@@ -76,18 +85,24 @@ final class SegmentScanner implements Closeable {
 
     /** Holds the current batch from {@link #loadBatch} until the next call that reads. */
     ByteBuf getWindow() {
-        return reference != null ? referencedBatch : window;
+        return isInline() ? window : loadedBatches;
     }
 
     int getBatchIndex() {
-        return reference != null ? 0 : batchIndex;
+        return isInline() ? batchIndex : 0;
     }
 
     int getBatchBytes() {
+        if (block != null) {
+            return block.batchBytes();
+        }
         return reference != null ? reference.sizeBytes() : RecordBatches.getSize(window, batchIndex);
     }
 
     long getBatchTimestampMs() {
+        if (block != null) {
+            return block.maxTimestampMs();
+        }
         return reference != null ? reference.maxTimestampMs() : RecordBatches.getMaxTimestamp(window, batchIndex);
     }
 
@@ -107,7 +122,35 @@ final class SegmentScanner implements Closeable {
 
     /** Only format version 1 stored placeholders, and never by reference. */
     boolean isAtPlaceholder() {
-        return reference == null && RecordBatches.isPlaceholder(window, batchIndex);
+        return isInline() && RecordBatches.isPlaceholder(window, batchIndex);
+    }
+
+    /** Whether the current batch is stored plain in the segment itself. */
+    boolean isInline() {
+        return reference == null && block == null;
+    }
+
+    /** Returns whether the current batch is a block with offsets below {@code fromOffset} or outside the extent. */
+    boolean isAtPartialBlock(long fromOffset) {
+        return block != null
+                && (block.baseOffset() < Math.max(fromOffset, extent.startOffset())
+                        || block.endOffset() > extent.endOffset());
+    }
+
+    /** Returns the stored bytes of the current block, or null if the scanner is not at a block. */
+    @Nullable
+    ByteBuf getStoredBlock() {
+        return block == null ? null : window.slice(batchIndex, block.getStoredBytes());
+    }
+
+    /** The file position before the current block or reference. */
+    long getPreviousPosition() {
+        return previousPosition;
+    }
+
+    /** Makes the next read take {@code readBytes} of the file, however many batches that is. */
+    void disableReadScaling() {
+        readBytes = segment.hasReferences() ? readBytes : maxReadBytes;
     }
 
     /** Null if the current batch is in the segment itself. */
@@ -133,7 +176,7 @@ final class SegmentScanner implements Closeable {
     void seekTo(long offset, long position) {
         nextOffset = offset;
         nextPosition = position;
-        endOfBrokenReference = null;
+        endOfBrokenContent = null;
     }
 
     /** Moves to the last index entry that satisfies {@code condition}, and returns it. */
@@ -148,7 +191,7 @@ final class SegmentScanner implements Closeable {
         if (file == null) {
             return new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());
         }
-        return endOfBrokenReference != null ? endOfBrokenReference : getIndex().findEntryAbove(nextOffset);
+        return endOfBrokenContent != null ? endOfBrokenContent : getIndex().findEntryAbove(nextOffset);
     }
 
     /** Moves to the next batch. Returns false at the end, at corruption, or where a read is needed but not allowed. */
@@ -160,10 +203,14 @@ final class SegmentScanner implements Closeable {
         while (loadRange(position, 1, allowRead) && window.getByte(toIndex(position)) == Segment.PADDING) {
             position++;
         }
+        reference = null;
+        block = null;
+        if (loadRange(position, BlockHeader.SIZE, allowRead) && window.getByte(toIndex(position)) == BlockHeader.TAG) {
+            return nextBlock(position, allowRead);
+        }
         if (!loadRange(position, RecordBatches.HEADER_SIZE, allowRead)) {
             return false;
         }
-        reference = null;
         if (window.getByte(toIndex(position)) == BatchReference.TAG) {
             return nextReference(position);
         }
@@ -183,18 +230,44 @@ final class SegmentScanner implements Closeable {
 
     /** Makes the bytes of the current batch available. If they are corrupt, moves back before it and returns false. */
     boolean loadBatch() throws IOException {
-        BatchReference current = reference;
-        if (current == null) {
+        ByteBuf batches;
+        long baseOffset;
+        if (block != null) {
+            CodeProbes.recordHit("storage.block_read");
+            batches = block.decompressBatches(
+                    window, batchIndex, readBuffer.getBatchBuffer().prepareBuffer(block.batchBytes()));
+            baseOffset = block.baseOffset();
+        } else if (reference != null) {
+            batches = new ReferenceReader(context, segment, epochs, readBuffer).readBatch(reference);
+            baseOffset = reference.baseOffset();
+        } else {
             return true;
         }
-        ByteBuf batch = new ReferenceReader(context, segment, epochs, readBuffer).readBatch(current);
-        if (batch == null) {
-            IndexEntry end = new IndexEntry(nextOffset, nextPosition, current.maxTimestampMs());
-            seekTo(current.baseOffset(), positionBeforeReference);
-            endOfBrokenReference = end;
+        if (batches == null) {
+            IndexEntry end = new IndexEntry(nextOffset, nextPosition, getBatchTimestampMs());
+            seekTo(baseOffset, previousPosition);
+            endOfBrokenContent = end;
             return false;
         }
-        referencedBatch = batch;
+        loadedBatches = batches;
+        return true;
+    }
+
+    /** The next offset may be inside the block, where an earlier read has ended. */
+    private boolean nextBlock(long position, boolean allowRead) throws IOException {
+        BlockHeader header = BlockHeader.decodeHeader(window, toIndex(position), window.capacity());
+        if (header == null
+                || header.baseOffset() > nextOffset
+                || header.endOffset() <= nextOffset
+                || header.endOffset() > segment.endOffset()
+                || !loadRange(position, header.getStoredBytes(), allowRead)
+                || !header.isExpectedBlock(window, toIndex(position), window.capacity(), epochs)) {
+            return false;
+        }
+        block = header;
+        batchIndex = toIndex(position);
+        previousPosition = nextPosition;
+        seekTo(header.endOffset(), position + header.getStoredBytes());
         return true;
     }
 
@@ -204,7 +277,7 @@ final class SegmentScanner implements Closeable {
             return false;
         }
         reference = decoded;
-        positionBeforeReference = nextPosition;
+        previousPosition = nextPosition;
         seekTo(decoded.endOffset(), position + BatchReference.SIZE);
         return true;
     }

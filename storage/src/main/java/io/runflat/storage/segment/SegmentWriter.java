@@ -27,21 +27,23 @@ public final class SegmentWriter {
     private final SegmentFiles files;
     private final ByteBuffer staging;
     private final ReadBuffer readBuffer;
+    private final BlockBuilder blockBuilder;
 
     public SegmentWriter(DirectoryContext context, SegmentFiles files) {
         this.context = context;
         this.files = files;
+        this.blockBuilder = new BlockBuilder(context.config().segments().indexIntervalBytes());
         this.staging = Blocks.allocateBuffer(context.config().segments().ioBytes());
         this.readBuffer = new ReadBuffer(context.background().getLoop());
     }
 
     /** Returns the description of {@code segment} with {@code runs} appended, by reference where {@code locations} allow. */
     public Segment appendRuns(Segment segment, List<BatchRun> runs, List<BatchLocation> locations) throws IOException {
-        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), segment, locations);
+        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, locations);
         files.recordUnsyncedWrite(segment);
         Segment written = writeAppend(segment, append, context.scheduler()::recordWrite, output -> {
             for (BatchRun run : runs) {
-                append.writeBatches(run.getBuffer(), run.index(), run.createView(), output);
+                append.writeData(run.getBuffer(), run.index(), run.createView(), output);
             }
         });
         if (written.sharedBytes() > segment.sharedBytes()) {
@@ -52,16 +54,16 @@ public final class SegmentWriter {
 
     /**
      * Appends the longest prefix of {@code data} that continues {@code segment}, matches {@code epochs} and ends by {@code
-     * limitOffset}. May modify {@code data}. The caller paces the write, so it does not delay flushes.
+     * limitOffset}. Blocks are stored as they are. May modify {@code data}. The caller paces the write, so it does not delay flushes.
      */
     public Segment appendCopy(Segment segment, ByteBuf data, long limitOffset, EpochHistory epochs) throws IOException {
         int length = measureValidPrefix(data, segment.endOffset(), limitOffset, epochs);
         if (length == 0) {
             return segment;
         }
-        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), segment, List.of());
+        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, List.of());
         return writeAppend(
-                segment, append, _ -> {}, output -> append.writeBatches(data, 0, data.nioBuffer(0, length), output));
+                segment, append, _ -> {}, output -> append.writeData(data, 0, data.nioBuffer(0, length), output));
     }
 
     /** Makes a copy durable. {@code successor} is the extent that now has the offset after it. */
@@ -85,18 +87,25 @@ public final class SegmentWriter {
     private static int measureValidPrefix(ByteBuf data, long startOffset, long limitOffset, EpochHistory epochs) {
         int index = 0;
         long offset = startOffset;
-        while (offset < limitOffset
-                && SegmentScanner.isExpectedBatch(data, index, data.writerIndex(), offset, epochs)) {
-            if (RecordBatches.isGap(data, index)) {
-                data.setBytes(index, RecordBatches.clipGap(data, index, offset, limitOffset));
-            }
-            offset = RecordBatches.getEndOffset(data, index);
-            if (offset > limitOffset
-                    || epochs.findEpochOfOffset(offset - 1) != RecordBatches.getLeaderEpoch(data, index)
-                    || RecordBatches.isPlaceholder(data, index)) {
+        while (offset < limitOffset) {
+            BlockHeader block = BlockHeader.decodeHeader(data, index, data.writerIndex());
+            boolean isValid = block != null
+                    ? block.baseOffset() == offset && block.isExpectedBlock(data, index, data.writerIndex(), epochs)
+                    : SegmentScanner.isExpectedBatch(data, index, data.writerIndex(), offset, epochs)
+                            && !RecordBatches.isPlaceholder(data, index);
+            if (!isValid) {
                 break;
             }
-            index += RecordBatches.getSize(data, index);
+            if (block == null && RecordBatches.isGap(data, index)) {
+                data.setBytes(index, RecordBatches.clipGap(data, index, offset, limitOffset));
+            }
+            long endOffset = block != null ? block.endOffset() : RecordBatches.getEndOffset(data, index);
+            if (endOffset > limitOffset
+                    || epochs.findEpochOfOffset(endOffset - 1) != epochs.findEpochOfOffset(offset)) {
+                break;
+            }
+            offset = endOffset;
+            index += block != null ? block.getStoredBytes() : RecordBatches.getSize(data, index);
         }
         return index;
     }
@@ -114,6 +123,7 @@ public final class SegmentWriter {
                 output.putBytes(segment.createDataHeader());
             }
             content.writeContent(output);
+            append.writePendingBatches(output);
             output.finishWriting(Segment.PADDING);
         }
         if (append.getSlots().hasRemaining()) {
