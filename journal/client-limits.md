@@ -43,6 +43,14 @@ with growing limits, and restarts in the next one. A connection that needed the 
 Opening replicas in slices first delayed the report that an image was applied. That would have held back leases and ISR changes for
 the whole creation, so each step now follows the latest image and nothing waits for it.
 
+## Keys that collide
+
+The suite's load with long arrays in every API hung a worker for minutes: a Produce request named one topic 60,000 times. Kafka's codec keeps
+such arrays in a table with linear probing, sized for at most 1,000 elements, and growing it removes and reseats each element, which is cubic
+in the colliding keys. Before workers existed, that would have stopped a shard. The generated code has no hook for comparisons, so a shard
+decodes only requests whose tables cannot grow, a worker counts equal hashes where every string is a key and has a timeout otherwise, and the
+tables of responses are sized in advance. Names that are chosen to collide can still occupy a request worker for some seconds.
+
 ## A healthy disk marked as degraded
 
 The age of the oldest WAL entry ended when the shard had processed its completion. One late shard therefore looked like a stalled disk

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.runflat.metadata.TopicInfo;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,6 +101,24 @@ class LargeRequestTest {
             broker.scheduler.scheduleNanos(1_000L * delayMicros, closing.channel::finishAndReleaseAll);
             assertThat(closing.isClosedWithin(5)).isTrue();
         }
+    }
+
+    @Test
+    void refusesManyEqualKeysBeforeTheirTableGrows() {
+        int topicCount = 3_000;
+        // Produce v3 without a client ID or a transactional ID; each topic has an empty name and no partitions.
+        ByteBuffer frame = ByteBuffer.allocate(26 + 6 * topicCount);
+        frame.putInt(frame.capacity() - 4)
+                .putShort((short) 0)
+                .putShort((short) 3)
+                .putInt(0)
+                .putInt(-1);
+        frame.putShort((short) 1).putInt(0).putInt(topicCount);
+
+        client.sendBytes(frame.array());
+
+        assertThat(client.isClosedWithin(10)).isTrue();
+        assertThat(client.hasResponseWithin(10)).isFalse();
     }
 
     @Test

@@ -79,7 +79,8 @@ final class RequestLoads {
     static void addEveryApi(StressContext context) {
         commitOffsets(context, SchemaRequests.NAME_PREFIX + 0, 1, "");
         context.createTopicOnce(new NewTopic(SchemaRequests.NAME_PREFIX + 0, 30, (short) 1));
-        List<byte[]> requests = SchemaRequests.encodeRequests(context.getCluster(), 60_000);
+        List<byte[]> requests =
+                SchemaRequests.encodeRequests(context.getCluster(), Math.min(60_000, context.scaleCount(60_000)));
         AtomicInteger nextIndex = new AtomicInteger();
         context.addConnections(context.scaleCount(24), connection -> {
             while (true) {

@@ -78,22 +78,28 @@ record SchemaRequests(int longArrayDepth, int longArrayLength) {
         return switch (type) {
             case Schema schema -> createStruct(schema, depth, index);
             case TaggedFields _ -> new TreeMap<>();
-            default -> createScalar(name, type.toString().replaceAll("COMPACT_|NULLABLE_", ""), index);
+            default ->
+                createScalar(name, type.toString().replace("COMPACT_", "").replace("NULLABLE_", ""), index);
         };
     }
 
     private static @Nullable Object createScalar(String name, String typeName, int index) {
         return switch (typeName) {
             case "STRING" ->
-                name.matches("transactional_id|cluster_id")
+                name.equals("transactional_id") || name.equals("cluster_id")
                         ? null
                         : name.equals("member_id") ? "" : NAME_PREFIX + index;
             case "UUID" -> Uuid.ZERO_UUID;
             case "BOOLEAN" -> name.equals("validate_only");
-            case "INT8" -> name.matches("resource_type.*|operation|permission_type") ? TOPIC_CODE : (byte) 0;
+            case "INT8" ->
+                name.startsWith("resource_type") || name.equals("operation") || name.equals("permission_type")
+                        ? TOPIC_CODE
+                        : (byte) 0;
             case "INT16" -> (short) 1;
             case "INT32" ->
-                name.endsWith("timeout_ms") ? 6_000 : name.matches("generation.*|.*leader_epoch") ? -1 : index;
+                name.endsWith("timeout_ms")
+                        ? 6_000
+                        : name.startsWith("generation") || name.endsWith("leader_epoch") ? -1 : index;
             case "INT64" -> 0L;
             case "FLOAT64" -> 1.0;
             case "BYTES" -> ByteBuffer.allocate(0);

@@ -88,7 +88,9 @@ public final class TopicApis implements ApiFamily {
     }
 
     private void createTopics(CreateTopicsRequestData request, RequestContext context) {
-        CreateTopicsResponseData response = new CreateTopicsResponseData();
+        CreateTopicsResponseData response = new CreateTopicsResponseData()
+                .setTopics(new CreateTopicsResponseData.CreatableTopicResultCollection(
+                        request.topics().size()));
         List<TopicId> createdIds = new ArrayList<>();
         var batch = new ControllerBatch<CreateTopicsRequest.Topic, CreateTopicsRequest.Result>(
                 controller, context, request.timeoutMs());
@@ -127,7 +129,9 @@ public final class TopicApis implements ApiFamily {
     }
 
     private void deleteTopics(DeleteTopicsRequestData request, RequestContext context) {
-        DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+        DeleteTopicsResponseData response = new DeleteTopicsResponseData()
+                .setResponses(new DeleteTopicsResponseData.DeletableTopicResultCollection(
+                        request.topics().size() + request.topicNames().size()));
         List<TopicId> deletedIds = new ArrayList<>();
         var batch = new ControllerBatch<TopicId, Outcome>(controller, context, request.timeoutMs());
         List<DeleteTopicState> targets = new ArrayList<>(request.topics());

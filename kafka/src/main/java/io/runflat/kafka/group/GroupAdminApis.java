@@ -158,7 +158,8 @@ final class GroupAdminApis implements ApiFamily {
                         _ -> 0,
                         error -> error),
                 results -> {
-                    DeleteGroupsResponseData response = new DeleteGroupsResponseData();
+                    DeleteGroupsResponseData response = new DeleteGroupsResponseData()
+                            .setResults(new DeleteGroupsResponseData.DeletableGroupResultCollection(results.size()));
                     results.forEach((groupId, error) -> response.results()
                             .add(new DeletableGroupResult().setGroupId(groupId).setErrorCode(toErrorCode(error))));
                     return response;

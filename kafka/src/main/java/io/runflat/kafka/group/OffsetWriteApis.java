@@ -140,14 +140,20 @@ final class OffsetWriteApis implements ApiFamily {
             ClusterImage image,
             Permissions permissions,
             ItemErrors<PartitionId> errors) {
-        OffsetDeleteResponseData response = new OffsetDeleteResponseData().setErrorCode(toErrorCode(errors.error()));
+        OffsetDeleteResponseData response = new OffsetDeleteResponseData()
+                .setTopics(new OffsetDeleteResponseData.OffsetDeleteResponseTopicCollection(
+                        request.topics().size()))
+                .setErrorCode(toErrorCode(errors.error()));
         if (errors.error() != GroupError.NONE) {
             return response;
         }
         for (var topic : request.topics()) {
             ResolvedTopic resolved =
                     ResolvedTopic.resolveTopic(image, permissions, AclOperation.READ, topic.name(), Uuid.ZERO_UUID);
-            OffsetDeleteResponseTopic result = new OffsetDeleteResponseTopic().setName(topic.name());
+            OffsetDeleteResponseTopic result = new OffsetDeleteResponseTopic()
+                    .setPartitions(new OffsetDeleteResponseData.OffsetDeleteResponsePartitionCollection(
+                            topic.partitions().size()))
+                    .setName(topic.name());
             for (var partition : topic.partitions()) {
                 result.partitions()
                         .add(new OffsetDeleteResponsePartition()

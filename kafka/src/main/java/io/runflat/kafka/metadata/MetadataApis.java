@@ -156,6 +156,10 @@ public final class MetadataApis implements ApiFamily {
         }
         Permissions permissions = context.getPermissions();
         TopicDescriber describer = new TopicDescriber(image, brokers);
+        response.setTopics(new MetadataResponseData.MetadataResponseTopicCollection(
+                selectsAllTopics(request, context)
+                        ? image.topics().size()
+                        : request.topics().size()));
         if (selectsAllTopics(request, context)) {
             image.topicsByName().values().stream()
                     .filter(topic -> permissions.hasTopicOperation(AclOperation.DESCRIBE, topic.name()))

@@ -221,7 +221,6 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         frame.release();
     }
 
-    /** Whether the peer has closed the connection and its remaining requests are being dispatched. */
     /** See {@link MetadataPrompt}. Thread-safe. */
     public void promptMetadataRefresh(int randomValue) {
         shard.getLoop().execute(() -> metadataPrompt.schedulePrompt(randomValue));
@@ -232,6 +231,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         metadataPrompt.recordProduceWithoutAcks();
     }
 
+    /** Whether the peer has closed the connection and its remaining requests are being dispatched. */
     boolean isDraining() {
         return draining;
     }

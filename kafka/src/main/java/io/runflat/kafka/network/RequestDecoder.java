@@ -32,7 +32,8 @@ final class RequestDecoder {
     }
 
     /** Throws an unchecked exception if the request is malformed or unsupported, or needs more than {@code maxHeapBytes}. */
-    static DecodedRequest decodeRequest(ByteBuf frame, ApiRegistry registry, ClientSession session, long maxHeapBytes) {
+    static DecodedRequest decodeRequest(
+            ByteBuf frame, ApiRegistry registry, ClientSession session, long maxHeapBytes, CollisionGuard guard) {
         if (session.expectsRawToken()) {
             return wrapRawToken(frame, registry);
         }
@@ -56,7 +57,7 @@ final class RequestDecoder {
             throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
                     + RequestReader.MAX_CONTROL_REQUEST_BYTES);
         }
-        RequestReader reader = new RequestReader(frame.nioBuffer().slice(), maxHeapBytes);
+        RequestReader reader = new RequestReader(frame.nioBuffer().slice(), maxHeapBytes, guard);
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
         ApiMessage body = api.key().messageType.newRequest();
         body.read(reader, version);

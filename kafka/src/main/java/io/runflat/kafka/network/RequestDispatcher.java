@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * decoded on a worker, and no later request starts until the handler has returned. Owned by the connection's loop.
  */
 final class RequestDispatcher {
-    /** 4,096 fields, which take well under a millisecond to decode. */
+    /** 4,096 fields, which take well under a millisecond to decode. Admin APIs have integer keys too, and get a quarter; see {@link CollisionGuard}. */
     private static final long MAX_INLINE_HEAP_BYTES = 1 << 20;
 
     /** 131,072 fields. An event loop splits a Produce request by shard in one step. */
@@ -82,9 +82,12 @@ final class RequestDispatcher {
         MemoryBudget budget = limits.getBudget(requestClass.getHeapPool());
         DecodedRequest decoded;
         try {
-            long maxHeapBytes = Math.min(MAX_INLINE_HEAP_BYTES, RequestHeap.getMaxRequestBytes(budget));
-            decoded = RequestDecoder.decodeRequest(frame, registry, connection.getSession(), maxHeapBytes);
-        } catch (RequestReader.HeapLimitException _) {
+            long maxHeapBytes = Math.min(
+                    requestClass == RequestClass.ADMIN ? MAX_INLINE_HEAP_BYTES / 4 : MAX_INLINE_HEAP_BYTES,
+                    RequestHeap.getMaxRequestBytes(budget));
+            decoded = RequestDecoder.decodeRequest(
+                    frame, registry, connection.getSession(), maxHeapBytes, CollisionGuard.createInline());
+        } catch (RequestReader.SizeLimitException _) {
             CodeProbes.recordHit("kafka.request_decoded_on_worker");
             pendingFrameIsLarge = true;
             decodeOnWorker(frame, requestClass);
@@ -126,7 +129,13 @@ final class RequestDispatcher {
         try {
             if (!budget.isExhausted()) {
                 DecodedRequest decoded = RequestDecoder.decodeRequest(
-                        frame, registry, connection.getSession(), getMaxHeapBytes(requestClass, budget));
+                        frame,
+                        registry,
+                        connection.getSession(),
+                        getMaxHeapBytes(requestClass, budget),
+                        CollisionGuard.createForWorker(
+                                RequestDecoder.getApiKey(frame),
+                                connection.getShard().getLoop().getClock()));
                 RequestHeap heap = new RequestHeap(budget);
                 if (heap.tryReserveBytes(decoded.heapBytes())) {
                     return () -> startRequest(frame, decoded, requestClass, heap, true);

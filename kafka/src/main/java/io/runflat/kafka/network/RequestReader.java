@@ -4,6 +4,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.kafka.protocol.ProtocolStrings;
 import java.nio.ByteBuffer;
 import org.agrona.collections.IntArrayList;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
@@ -20,18 +21,20 @@ final class RequestReader extends ByteBufferAccessor {
 
     private final IntArrayList recordRanges = new IntArrayList();
     private final long maxHeapBytes;
+    private final CollisionGuard guard;
     private int fieldCount;
     private long copiedBytes;
 
-    /** The estimated heap exceeds the limit of the reader. Has no stack trace, since it also selects the slow path. */
-    static final class HeapLimitException extends RuntimeException {
-        HeapLimitException(long maxHeapBytes) {
-            super("the request needs more than the limit of " + maxHeapBytes + " bytes of heap", null, false, false);
+    /** The request exceeds a limit of the reader. Has no stack trace, since it also selects the slow path. */
+    static final class SizeLimitException extends RuntimeException {
+        SizeLimitException(String excess) {
+            super("request has " + excess, null, false, false);
         }
     }
 
-    RequestReader(ByteBuffer frame, long maxHeapBytes) {
+    RequestReader(ByteBuffer frame, long maxHeapBytes, CollisionGuard guard) {
         super(frame);
+        this.guard = guard;
         this.maxHeapBytes = maxHeapBytes;
     }
 
@@ -79,7 +82,12 @@ final class RequestReader extends ByteBufferAccessor {
         if (!ProtocolStrings.isEncodable(text)) {
             throw new MalformedDataException("a string of " + length + " bytes is not UTF-8");
         }
-        return text;
+        return guard.recordKey(text);
+    }
+
+    @Override
+    public Uuid readUuid() {
+        return guard.recordKey(super.readUuid());
     }
 
     @Override
@@ -109,7 +117,8 @@ final class RequestReader extends ByteBufferAccessor {
 
     private void checkHeap() {
         if (estimateHeapBytes() > maxHeapBytes) {
-            throw new HeapLimitException(maxHeapBytes);
+            throw new SizeLimitException("an estimated heap above " + maxHeapBytes + " bytes");
         }
+        guard.checkTimeout();
     }
 }

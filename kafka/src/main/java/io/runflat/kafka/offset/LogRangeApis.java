@@ -61,7 +61,9 @@ public final class LogRangeApis implements ApiFamily {
 
     private void findEpochEnds(OffsetForLeaderEpochRequestData request, RequestContext context) {
         short version = context.getVersion();
-        OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+        OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData()
+                .setTopics(new OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResultCollection(
+                        request.topics().size()));
         LeaderCalls calls = new LeaderCalls(
                 shards, context.getPermissions(), AclOperation.DESCRIBE, () -> context.sendResponse(response));
         for (OffsetForLeaderTopic topic : request.topics()) {
@@ -100,12 +102,17 @@ public final class LogRangeApis implements ApiFamily {
     }
 
     private void deleteRecords(DeleteRecordsRequestData request, RequestContext context) {
-        DeleteRecordsResponseData response = new DeleteRecordsResponseData();
+        DeleteRecordsResponseData response = new DeleteRecordsResponseData()
+                .setTopics(new DeleteRecordsResponseData.DeleteRecordsTopicResultCollection(
+                        request.topics().size()));
         LeaderCalls calls = new LeaderCalls(
                 shards, context.getPermissions(), AclOperation.DELETE, () -> context.sendResponse(response));
         int timeoutMs = RequestTimeouts.limitTimeout(request.timeoutMs());
         for (DeleteRecordsTopic topic : request.topics()) {
-            DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
+            DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult()
+                    .setPartitions(new DeleteRecordsResponseData.DeleteRecordsPartitionResultCollection(
+                            topic.partitions().size()))
+                    .setName(topic.name());
             response.topics().add(topicResult);
             for (DeleteRecordsPartition partition : topic.partitions()) {
                 DeleteRecordsPartitionResult result = new DeleteRecordsPartitionResult()

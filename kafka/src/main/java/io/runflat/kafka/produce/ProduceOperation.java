@@ -57,6 +57,9 @@ final class ProduceOperation {
         this.request = request;
         this.shards = shards;
         this.acks = data.acks();
+        // A table that grows takes cubic time for keys that collide.
+        response.setResponses(new ProduceResponseData.TopicProduceResponseCollection(
+                data.topicData().size()));
         if (acks == 0) {
             request.getConnection().recordProduceWithoutAcks();
         }

@@ -1,0 +1,70 @@
+package io.runflat.kafka.network;
+
+import io.runflat.common.Clock;
+import io.runflat.common.MalformedDataException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the time for decoding one request. The codec keeps some arrays in hash tables with linear probing, whose growth
+ * beyond 1,000 elements takes time cubic in the number of keys that collide.
+ */
+final class CollisionGuard {
+    /** Too few for a table to grow. */
+    private static final int MAX_INLINE_KEY_COUNT = 512;
+
+    private static final int MAX_EQUAL_HASH_COUNT = 256;
+    private static final long TIMEOUT_MS = 2_000;
+
+    private final @Nullable Clock clock;
+    private final long deadlineMs;
+    private final @Nullable Map<Integer, Integer> countsByHash;
+    private int keyCount;
+
+    private CollisionGuard(@Nullable Clock clock, boolean countsHashes) {
+        this.clock = clock;
+        this.deadlineMs = clock == null ? 0 : clock.getMonotonicMs() + TIMEOUT_MS;
+        this.countsByHash = countsHashes ? new HashMap<>() : null;
+    }
+
+    /** Sends a request with many keys to a worker. */
+    static CollisionGuard createInline() {
+        return new CollisionGuard(null, false);
+    }
+
+    /** Refuses repeated keys at once where every string is a key. The timeout catches all other collisions. */
+    static CollisionGuard createForWorker(short apiKey, Clock clock) {
+        boolean hasOnlyKeys = switch (ApiKeys.forId(apiKey)) {
+            case PRODUCE,
+                    OFFSET_FOR_LEADER_EPOCH,
+                    OFFSET_DELETE,
+                    DELETE_RECORDS,
+                    ELECT_LEADERS,
+                    DESCRIBE_LOG_DIRS,
+                    CREATE_PARTITIONS,
+                    JOIN_GROUP -> true;
+            default -> false;
+        };
+        return new CollisionGuard(clock, hasOnlyKeys);
+    }
+
+    /** {@code key} is a string or an ID that was just decoded. */
+    <T> T recordKey(T key) {
+        if (clock == null && ++keyCount > MAX_INLINE_KEY_COUNT) {
+            throw new RequestReader.SizeLimitException("more than " + MAX_INLINE_KEY_COUNT + " strings and IDs");
+        }
+        if (countsByHash != null && countsByHash.merge(key.hashCode(), 1, Integer::sum) > MAX_EQUAL_HASH_COUNT) {
+            throw new MalformedDataException(
+                    "request repeats a name or ID more than " + MAX_EQUAL_HASH_COUNT + " times");
+        }
+        return key;
+    }
+
+    void checkTimeout() {
+        if (clock != null && clock.getMonotonicMs() > deadlineMs) {
+            throw new MalformedDataException("request is not decoded after " + TIMEOUT_MS + " ms");
+        }
+    }
+}
