@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** Cuts the queued entries into frames. Owned by the WAL loop, except that any shard may enqueue. */
 final class FrameBuilder {
     private static final int HEADER_NOT_WRITTEN = -1;
+    private static final int MAX_SKIPPED_FRAMES = 31;
 
     private record HandOff(WalSubmitter submitter, List<WalEntry> entries) {}
 
@@ -29,6 +30,11 @@ final class FrameBuilder {
     private final ByteBuffer compressedFrame;
     private int largeBatchBytes;
     private int nextEntryIndex;
+
+    /** After each failure to compress, about twice as many frames are not even sampled. */
+    private int backoffFrameCount;
+
+    private int remainingBackoffFrameCount;
     private int copiedPayloadBytes = HEADER_NOT_WRITTEN;
     private int continuationBytes;
     private boolean containsMutation;
@@ -118,12 +124,19 @@ final class FrameBuilder {
         if (maxBytes <= 0) {
             return false;
         }
+        if (remainingBackoffFrameCount > 0) {
+            remainingBackoffFrameCount--;
+            return false;
+        }
         maxBytes = Math.min(maxBytes, (long) entryBytes * entryBytes / (entryBytes + largeBatchBytes));
         int sizeBytes = BlockCompressor.compressBlock(
                 frame.slice(FrameHeader.SIZE, entryBytes), compressedFrame.slice(startIndex, (int) maxBytes));
         if (sizeBytes == BlockCompressor.NOT_COMPRESSED) {
+            remainingBackoffFrameCount = backoffFrameCount;
+            backoffFrameCount = Math.min(2 * backoffFrameCount + 1, MAX_SKIPPED_FRAMES);
             return false;
         }
+        backoffFrameCount = 0;
         CodeProbes.recordHit("storage.frame_compressed");
         compressedFrame.putInt(FrameHeader.SIZE, entryBytes).position(startIndex + sizeBytes);
         largeBatches.clear();
