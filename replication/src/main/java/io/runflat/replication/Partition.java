@@ -32,6 +32,14 @@ public interface Partition {
      */
     boolean isLeadershipConfirmed();
 
+    /**
+     * Returns whether this replica is known to have still led after {@code timeNanos} on the monotonic clock, so that its
+     * high watermark covers every earlier commit. If not, it asks its followers, and a call after a round trip may succeed.
+     */
+    default boolean confirmLeadershipAfter(long timeNanos) {
+        return isLeadershipConfirmed();
+    }
+
     /** Returns whether an imminent election may make this replica the leader, so that a request should wait briefly. */
     boolean isLeadershipExpected();
 

@@ -40,6 +40,44 @@ class LeadershipConfirmationTest {
     }
 
     @Test
+    void followersConfirmALaterLeadershipWithinARoundTrip() {
+        cluster.scheduler.runForMs(100);
+        long timeNanos = leader.process.getMonotonicNanos();
+        assertThat(leader.getPartition().confirmLeadershipAfter(timeNanos)).isFalse();
+        cluster.scheduler.runForMs(10);
+        assertThat(leader.getPartition().confirmLeadershipAfter(timeNanos)).isTrue();
+    }
+
+    @Test
+    void withoutFollowersOnlyALaterLeaseConfirmsALaterLeadership() {
+        leader.grantLease(1_000);
+        cluster.isolate(1);
+        cluster.scheduler.runForMs(10);
+        long timeNanos = leader.process.getMonotonicNanos();
+        for (int step = 0; step < 10; step++) {
+            assertThat(leader.getPartition().confirmLeadershipAfter(timeNanos)).isFalse();
+            cluster.scheduler.runForMs(10);
+        }
+        assertThat(isConfirmed()).isTrue();
+
+        leader.grantLease(1_000);
+        assertThat(leader.getPartition().confirmLeadershipAfter(timeNanos)).isTrue();
+    }
+
+    @Test
+    void isrDoesNotConfirmABrokerThatKnowsOfItsFencing() {
+        leader.setIsolated(true);
+        assertThat(isConfirmed()).isFalse();
+        TestBroker.AppendResult refused = leader.append(1);
+        cluster.scheduler.runForMs(500);
+        assertThat(refused.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+
+        leader.setIsolated(false);
+        assertThat(isConfirmed()).isTrue();
+        cluster.commitValues(2);
+    }
+
+    @Test
     void oneFollowerThatAppliedTheDeletionEndsTheConfirmation() {
         cluster.topicDeleted = true;
         cluster.publishImage(3);

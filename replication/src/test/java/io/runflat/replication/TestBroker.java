@@ -140,6 +140,10 @@ final class TestBroker {
         manager.applyImage(image, () -> {});
     }
 
+    void setIsolated(boolean isolated) {
+        manager.setIsolated(isolated);
+    }
+
     void stopReads() {
         manager.stopReads();
     }

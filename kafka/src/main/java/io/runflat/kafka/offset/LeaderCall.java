@@ -25,6 +25,7 @@ final class LeaderCall {
     private final Action action;
     private final Consumer<Errors> errorSink;
     private final Runnable onComplete;
+    private final long startNanos;
     private int retryCount;
     private boolean complete;
 
@@ -41,10 +42,15 @@ final class LeaderCall {
         this.action = action;
         this.errorSink = errorSink;
         this.onComplete = onComplete;
+        this.startNanos = shard.getLoop().getClock().getMonotonicNanos();
     }
 
     EventLoop getLoop() {
         return shard.getLoop();
+    }
+
+    long getStartNanos() {
+        return startNanos;
     }
 
     boolean isComplete() {
@@ -73,7 +79,7 @@ final class LeaderCall {
     /** For a condition that usually ends within milliseconds, which is less than a client's retry backoff. */
     void retryOrFail(Errors error) {
         if (retryCount++ < MAX_RETRY_COUNT) {
-            shard.getLoop().scheduleMs(RETRY_INTERVAL_MS, this::startAttempt);
+            shard.getLoop().scheduleMs(Math.min(retryCount, RETRY_INTERVAL_MS), this::startAttempt);
         } else {
             completeWithError(error);
         }

@@ -48,7 +48,8 @@ record OffsetLookup(
             completeLookup(NO_RECORD);
         } else if (timestamp != LATEST_TIMESTAMP && timestamp != MAX_TIMESTAMP) {
             call.completeWithError(Errors.UNSUPPORTED_VERSION);
-        } else if (!markerCommitted) {
+        } else if (!markerCommitted || !leader.confirmLeadershipAfter(call.getStartNanos())) {
+            // A lease does not delay an election, so a successor may have committed more.
             waitForMarker();
         } else if (timestamp == LATEST_TIMESTAMP) {
             completeLookup(new RecordPosition(

@@ -137,6 +137,18 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         return getNanos() - lastEchoedSendNanos < RECENT_RESPONSE_NANOS;
     }
 
+    /** Returns whether the follower has answered a message from after {@code timeNanos}. Sends one if there is none. */
+    boolean requireResponseAfter(long timeNanos) {
+        if (lastEchoedSendNanos - timeNanos >= 0) {
+            return true;
+        }
+        // One response covers several messages, and echoes the time of the oldest.
+        if (!closed && (lastSendNanos - timeNanos < 0 || firstUnansweredSendMs == NOT_WAITING)) {
+            sendMessage(startMessage(0));
+        }
+        return false;
+    }
+
     /** Returns the time since the first message that was sent after the follower's last one, or 0. */
     long getSilenceMs() {
         return Math.max(0, shard.getTimeMs() - firstUnansweredSendMs);

@@ -130,6 +130,18 @@ final class FollowerStreams {
         return replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
     }
 
+    /** Returns whether every possible successor was still subscribed after {@code timeNanos}, and asks those that must say. */
+    boolean requireFollowersAfter(long timeNanos) {
+        boolean followed = true;
+        for (ReplicaProgress follower : replicaSet.getReplicas()) {
+            if (follower.isRequired() && follower.brokerId != replica.getShard().getBrokerId()) {
+                OutboundStream stream = findStream(follower);
+                followed &= stream != null && stream.getSession().requireResponseAfter(timeNanos);
+            }
+        }
+        return followed && replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
+    }
+
     private void updateLag(ReplicaProgress follower, long nowMs) {
         OutboundStream stream = findStream(follower);
         FollowerSession session = stream != null ? stream.getSession() : findSilentSession(follower);

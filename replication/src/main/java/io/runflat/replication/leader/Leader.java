@@ -84,6 +84,11 @@ public final class Leader implements OutboundStream.Listener {
         return !shard.areReadsStopped() && !shard.isIsolated() && (shard.hasLease() || streams.isFollowedByIsr());
     }
 
+    /** See {@link io.runflat.replication.Partition#confirmLeadershipAfter}. */
+    public boolean confirmAfter(long timeNanos) {
+        return isConfirmed() && (streams.requireFollowersAfter(timeNanos) || shard.hasLeaseFromAfter(timeNanos));
+    }
+
     /** See {@link io.runflat.replication.Partition#delegateReads}. */
     public boolean delegateReads(int brokerId) {
         ReplicaProgress follower = replicaSet.findReplica(brokerId);

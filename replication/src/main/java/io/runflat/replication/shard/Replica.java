@@ -191,6 +191,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+    public boolean confirmLeadershipAfter(long timeNanos) {
+        return leader != null && leader.confirmAfter(timeNanos);
+    }
+
+    @Override
     public boolean isLeadershipExpected() {
         return (!closed && state.getInfo().handoverTarget() == state.getShard().getBrokerId())
                 || (follower != null && follower.isElectionExpected());

@@ -29,6 +29,10 @@ public final class ShardContext {
     private long brokerEpoch = NOT_REGISTERED;
     private long followerDelayNanos;
     private volatile long leaseExpiryNanos;
+
+    /** The longest validity that a lease had on arrival. One thread writes it. */
+    private volatile long leaseDurationNanos;
+
     private volatile boolean readsStopped;
     private volatile boolean isolated;
     private volatile FollowerDelayListener delayListener = (_, _) -> {};
@@ -110,12 +114,18 @@ public final class ShardContext {
 
     /** Thread-safe. */
     public void renewLease(long expiryNanos) {
+        leaseDurationNanos = Math.max(leaseDurationNanos, expiryNanos - loop.getClock().getMonotonicNanos());
         leaseExpiryNanos = expiryNanos;
     }
 
     /** Reads the clock and not the ticker, because a pause of this process must end the lease. */
     public boolean hasLease() {
         return loop.getClock().getMonotonicNanos() - leaseExpiryNanos < 0;
+    }
+
+    /** Returns whether the lease was granted after {@code timeNanos}, so that the image has every earlier election. */
+    public boolean hasLeaseFromAfter(long timeNanos) {
+        return hasLease() && leaseExpiryNanos - leaseDurationNanos - timeNanos >= 0;
     }
 
     /** Thread-safe. */
