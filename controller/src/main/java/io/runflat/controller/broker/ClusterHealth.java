@@ -45,7 +45,7 @@ final class ClusterHealth {
     private final Map<Integer, Map<Link, Delay>> linkDelaysByBroker = new HashMap<>();
     private final Delay usualLinkDelay;
 
-    /** An outlier's sustained delay exceeds the usual one by its {@code getMinDelayMs}, or its peaks do by twice that. */
+    /** An outlier's sustained delay exceeds the usual one by its {@code getMinDelayMs}, or its peaks do by three times that. */
     ClusterHealth(SortedMap<Integer, HealthReport> reports, IntUnaryOperator getMinDelayMs) {
         this.reports = reports;
         this.getMinDelayMs = getMinDelayMs;
@@ -118,7 +118,7 @@ final class ClusterHealth {
         boolean isSustained = delay.sustainedMs() >= usual.sustainedMs() + marginMs;
         // A cause that all links share, such as packet loss, can recur on some of them first.
         boolean isRecurring =
-                delay.recurringMs() >= Math.max(usual.recurringMs() + 2 * minDelayMs, 3L * usual.recurringMs())
+                delay.recurringMs() >= Math.max(usual.recurringMs() + 3 * minDelayMs, 3L * usual.recurringMs())
                         && delay.recurringMs() >= usual.recentPeakMs() * 3L / 2;
         return (isSustained && usual.sustainedMs() < OVERLOAD_DELAY_MS)
                 || (isRecurring && usual.recurringMs() < OVERLOAD_DELAY_MS);

@@ -114,7 +114,8 @@ public final class ShardContext {
 
     /** Thread-safe. */
     public void renewLease(long expiryNanos) {
-        leaseDurationNanos = Math.max(leaseDurationNanos, expiryNanos - loop.getClock().getMonotonicNanos());
+        leaseDurationNanos =
+                Math.max(leaseDurationNanos, expiryNanos - loop.getClock().getMonotonicNanos());
         leaseExpiryNanos = expiryNanos;
     }
 
