@@ -4,6 +4,7 @@ import io.runflat.local.cluster.Node;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -57,7 +58,7 @@ final class RawConnection implements AutoCloseable {
         socket.setTcpNoDelay(true);
         // Closing resets the connection, which leaves no local port in TIME_WAIT.
         socket.setSoLinger(true, 0);
-        socket.connect(new InetSocketAddress(Node.HOST, broker.port()));
+        socket.connect(new InetSocketAddress(InetAddress.ofLiteral(Node.HOST), broker.port()));
         input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 4 * KEPT_RESPONSE_BYTES));
     }
 

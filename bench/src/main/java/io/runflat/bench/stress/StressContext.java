@@ -25,7 +25,7 @@ import org.apache.kafka.common.TopicPartitionInfo;
 
 /** What a load uses to prepare a cluster and to register the clients that run during the measurement. */
 final class StressContext implements AutoCloseable {
-    static final Duration TIMEOUT = Duration.ofSeconds(120);
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
 
