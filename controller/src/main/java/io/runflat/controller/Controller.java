@@ -114,7 +114,7 @@ public final class Controller {
         boolean isEmpty = formationId == MetadataState.NO_FORMATION_ID;
         Heartbeat.BrokerStatus broker = heartbeat.broker();
         if (broker != null && (isEmpty || heartbeat.formationId() == formationId)) {
-            log.addBrokerWitness(broker.brokerId(), broker.position());
+            log.addBrokerPosition(broker.brokerId(), broker.position());
         }
         if (!isEmpty && heartbeat.formationId() == formationId) {
             recordBrokerVersion(heartbeat.knownVersion());

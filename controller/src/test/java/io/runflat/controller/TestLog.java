@@ -120,7 +120,7 @@ final class TestLog {
         }
 
         @Override
-        public void addBrokerWitness(int brokerId, Position position) {
+        public void addBrokerPosition(int brokerId, Position position) {
             witnesses.put(brokerId, position);
         }
 

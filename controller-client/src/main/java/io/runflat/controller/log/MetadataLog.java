@@ -38,7 +38,7 @@ public interface MetadataLog {
      * Reports the last entry that a broker has applied, or {@link Position#NONE}. A starting member whose peers cannot
      * account for all committed entries waits for such reports and supports no candidate below them.
      */
-    void addBrokerWitness(int brokerId, Position position);
+    void addBrokerPosition(int brokerId, Position position);
 
     /** On the leader, the last index that each member is known to hold, by node ID. It is -1 before a member has answered. */
     default Map<Integer, Long> getMatchIndexes() {

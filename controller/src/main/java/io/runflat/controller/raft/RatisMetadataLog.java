@@ -78,8 +78,8 @@ public final class RatisMetadataLog implements MetadataLog {
     }
 
     @Override
-    public void addBrokerWitness(int brokerId, Position position) {
-        gate.addBrokerWitness(position);
+    public void addBrokerPosition(int brokerId, Position position) {
+        gate.addBrokerPosition(position);
     }
 
     @Override

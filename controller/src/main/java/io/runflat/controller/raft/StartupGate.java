@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * all                   all are empty, none is damaged     statuses            none
  * all                   a majority is intact               statuses            none
  * some                  intact peers meet every quorum     statuses            FALLBACK_DELAY_MS
- * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after a witness
- * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after a witness
+ * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after a broker's report
+ * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after a broker's report
  * </pre>
  */
 final class StartupGate {
@@ -40,7 +40,7 @@ final class StartupGate {
         INSUFFICIENT,
         ALL_MEMBERS,
         QUORUM_INTERSECTION,
-        BROKER_WITNESSES
+        BROKER_POSITIONS
     }
 
     private record ReceivedStatus(MemberStatus status, long receiveTimeMs) {}
@@ -49,7 +49,7 @@ final class StartupGate {
     private final Map<Integer, ReceivedStatus> peerStatuses = new TreeMap<>();
     private long highestTerm;
     private Position highestAppliedPosition = Position.NONE;
-    private @Nullable Position highestWitness;
+    private @Nullable Position highestBrokerPosition;
     private Evidence evidence = Evidence.INSUFFICIENT;
     private long evidenceChangeTimeMs;
     private @Nullable Bounds bounds;
@@ -65,8 +65,9 @@ final class StartupGate {
         highestAppliedPosition = Positions.getHigher(highestAppliedPosition, status.appliedPosition());
     }
 
-    synchronized void addBrokerWitness(Position position) {
-        highestWitness = highestWitness == null ? position : Positions.getHigher(highestWitness, position);
+    synchronized void addBrokerPosition(Position position) {
+        highestBrokerPosition =
+                highestBrokerPosition == null ? position : Positions.getHigher(highestBrokerPosition, position);
     }
 
     /**
@@ -98,7 +99,8 @@ final class StartupGate {
     synchronized String describeEvidence() {
         Map<Integer, MemberStatus> statuses = new TreeMap<>();
         peerStatuses.forEach((peerId, received) -> statuses.put(peerId, received.status()));
-        return "answering peers " + statuses + ", highest broker witness " + highestWitness + ", bounds " + bounds;
+        return "answering peers " + statuses + ", highest broker position " + highestBrokerPosition + ", bounds "
+                + bounds;
     }
 
     private Evidence classifyEvidence(MemberStatus localStatus, List<MemberStatus> statuses) {
@@ -114,16 +116,17 @@ final class StartupGate {
         }
         boolean logMaySurvive =
                 intactCount >= majority || (allAnswered && statuses.stream().anyMatch(StartupGate::hasIntactLog));
-        return logMaySurvive && highestWitness != null ? Evidence.BROKER_WITNESSES : Evidence.INSUFFICIENT;
+        return logMaySurvive && highestBrokerPosition != null ? Evidence.BROKER_POSITIONS : Evidence.INSUFFICIENT;
     }
 
     private Bounds deriveBounds(MemberStatus localStatus, List<MemberStatus> statuses) {
         long term = Math.max(highestTerm, localStatus.term());
         Position position =
                 statuses.stream().map(MemberStatus::lastPosition).reduce(highestAppliedPosition, Positions::getHigher);
-        if (evidence == Evidence.BROKER_WITNESSES && highestWitness != null) {
+        if (evidence == Evidence.BROKER_POSITIONS && highestBrokerPosition != null) {
             return new Bounds(
-                    Math.max(term, highestWitness.term()) + TERM_MARGIN, Positions.getHigher(position, highestWitness));
+                    Math.max(term, highestBrokerPosition.term()) + TERM_MARGIN,
+                    Positions.getHigher(position, highestBrokerPosition));
         }
         return new Bounds(term, position);
     }

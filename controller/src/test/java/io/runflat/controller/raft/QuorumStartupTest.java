@@ -30,8 +30,8 @@ class QuorumStartupTest {
     @Test
     void formsOnlyWithAllMembersAndSurvivesCrashDuringFormation() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 3)) {
-            quorum.startMember(1).addBrokerWitness(Position.NONE);
-            quorum.startMember(2).addBrokerWitness(Position.NONE);
+            quorum.startMember(1).addBrokerPosition(Position.NONE);
+            quorum.startMember(2).addBrokerPosition(Position.NONE);
             quorum.assertNoLeaderFor(FALLBACK_ELECTION_MS);
 
             quorum.startMember(3);
@@ -77,9 +77,9 @@ class QuorumStartupTest {
             quorum.killAllMembers();
             loseDisk(quorum, lostId, loss);
 
-            // The lagging member gets no useful witness, so only the other member's gate prevents its election.
-            quorum.startMember(laggingId).addBrokerWitness(Position.NONE);
-            quorum.startMember(lostId).addBrokerWitness(loss == DiskLoss.WIPED ? Position.NONE : leader.getPosition());
+            // The lagging member gets no useful broker position, so only the other member's gate prevents its election.
+            quorum.startMember(laggingId).addBrokerPosition(Position.NONE);
+            quorum.startMember(lostId).addBrokerPosition(loss == DiskLoss.WIPED ? Position.NONE : leader.getPosition());
             quorum.assertNoLeaderFor(FALLBACK_ELECTION_MS);
 
             quorum.startMember(leader.getNodeId());
@@ -97,7 +97,7 @@ class QuorumStartupTest {
             TestMember leader = quorum.commitEntries(3);
             quorum.killMembers(leader.getNodeId());
 
-            quorum.startMember(leader.getNodeId()).addBrokerWitness(leader.getPosition());
+            quorum.startMember(leader.getNodeId()).addBrokerPosition(leader.getPosition());
             TestMember newLeader = quorum.commitEntries(3);
             quorum.assertConvergence();
             assertThat(newLeader.getPosition().term())
@@ -118,7 +118,7 @@ class QuorumStartupTest {
             }
 
             quorum.startAllMembers();
-            quorum.getRunningMembers().forEach(member -> member.addBrokerWitness(survivor.getPosition()));
+            quorum.getRunningMembers().forEach(member -> member.addBrokerPosition(survivor.getPosition()));
             quorum.commitEntries(1);
             quorum.assertConvergence();
         }

@@ -26,7 +26,7 @@ class StartupGateTest {
 
     @Test
     void formationNeedsAllMembers() {
-        gate.addBrokerWitness(Position.NONE);
+        gate.addBrokerPosition(Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY)).isNull();
         assertThat(pollFor(0, EMPTY, EMPTY, EMPTY)).isEqualTo(new Bounds(0, Position.NONE));
     }
@@ -39,7 +39,7 @@ class StartupGateTest {
 
     @Test
     void damagedMemberPreventsFormation() {
-        gate.addBrokerWitness(Position.NONE);
+        gate.addBrokerPosition(Position.NONE);
         MemberStatus intactButEmpty = new MemberStatus(StorageState.INTACT, 0, Position.NONE, Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, DAMAGED, EMPTY)).isNull();
         assertThat(pollFor(LONG_WAIT_MS, DAMAGED, DAMAGED, intactButEmpty)).isNull();
@@ -52,28 +52,28 @@ class StartupGateTest {
     }
 
     @Test
-    void witnessOfAnotherFormationDoesNotBlockCompleteQuorum() {
-        gate.addBrokerWitness(new Position(90, 900));
+    void brokerPositionOfAnotherFormationDoesNotBlockCompleteQuorum() {
+        gate.addBrokerPosition(new Position(90, 900));
         assertThat(pollFor(0, createStatus(1, 5), createStatus(1, 5), createStatus(1, 4)))
                 .isEqualTo(createBounds(1, 1, 5));
     }
 
     @Test
-    void missingPeerRequiresWitnessAndDelay() {
+    void missingPeerRequiresBrokerPositionAndDelay() {
         MemberStatus local = createStatus(2, 10);
         MemberStatus peer = createStatus(2, 12);
         assertThat(pollFor(LONG_WAIT_MS, local, peer)).isNull();
 
-        gate.addBrokerWitness(Position.NONE);
+        gate.addBrokerPosition(Position.NONE);
         assertThat(pollFor(FALLBACK_DELAY_MS - 200, local, peer)).isNull();
-        gate.addBrokerWitness(new Position(3, 15));
-        gate.addBrokerWitness(new Position(2, 11));
+        gate.addBrokerPosition(new Position(3, 15));
+        gate.addBrokerPosition(new Position(2, 11));
         assertThat(pollFor(200, local, peer)).isEqualTo(createBounds(3 + TERM_MARGIN, 3, 15));
     }
 
     @Test
     void delayStartsWhenMajorityAnswers() {
-        gate.addBrokerWitness(Position.NONE);
+        gate.addBrokerPosition(Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, createStatus(2, 10))).isNull();
         assertThat(pollFor(FALLBACK_DELAY_MS - 200, createStatus(2, 10), createStatus(2, 10)))
                 .isNull();
@@ -81,15 +81,15 @@ class StartupGateTest {
 
     @Test
     void knownLossAndMissingPeerAreNeverEnough() {
-        gate.addBrokerWitness(Position.NONE);
+        gate.addBrokerPosition(Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, createStatus(2, 10))).isNull();
         assertThat(pollFor(LONG_WAIT_MS, createStatus(2, 10), DAMAGED)).isNull();
     }
 
     @Test
-    void singleSurvivorMustReachWitness() {
+    void singleSurvivorMustReachBrokerPosition() {
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY, createStatus(2, 10))).isNull();
-        gate.addBrokerWitness(new Position(2, 11));
+        gate.addBrokerPosition(new Position(2, 11));
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY, createStatus(2, 10)))
                 .isEqualTo(createBounds(2 + TERM_MARGIN, 2, 11));
     }
@@ -98,7 +98,7 @@ class StartupGateTest {
     void lostPeerLowersPositionOnlyToWhatItHadApplied() {
         MemberStatus local = createStatus(2, 10);
         MemberStatus leader = new MemberStatus(StorageState.INTACT, 2, new Position(2, 20), new Position(2, 15));
-        gate.addBrokerWitness(Position.NONE);
+        gate.addBrokerPosition(Position.NONE);
         assertThat(pollFor(0, local, local, leader)).isEqualTo(createBounds(2, 2, 20));
         assertThat(pollFor(LONG_WAIT_MS, local, local)).isEqualTo(createBounds(2, 2, 15));
     }
@@ -110,7 +110,7 @@ class StartupGateTest {
     }
 
     @Test
-    void threeIntactPeersOfFiveNeedNoWitness() {
+    void threeIntactPeersOfFiveNeedNoBrokerPosition() {
         gate = new StartupGate(5);
         MemberStatus peer = createStatus(2, 10);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, peer, peer, EMPTY)).isNull();

@@ -106,8 +106,8 @@ final class TestMember implements MetadataLog.Listener {
         controllerLoop.execute(() -> log.append(term, entry));
     }
 
-    void addBrokerWitness(Position witness) {
-        controllerLoop.execute(() -> log.addBrokerWitness(1, witness));
+    void addBrokerPosition(Position brokerPosition) {
+        controllerLoop.execute(() -> log.addBrokerPosition(1, brokerPosition));
     }
 
     void requestStop() {

@@ -71,8 +71,8 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     }
 
     @Override
-    public void addBrokerWitness(int brokerId, Position position) {
-        delegate.addBrokerWitness(brokerId, position);
+    public void addBrokerPosition(int brokerId, Position position) {
+        delegate.addBrokerPosition(brokerId, position);
     }
 
     @Override
