@@ -57,6 +57,11 @@ class SubstituteIT {
         createTopicWithHistory();
         cluster.killNode(3);
         waitUntilIsrsAreFull();
+        commands.waitForStatus(status -> !status.getAsJsonArray("substitutedPartitions")
+                .get(0)
+                .getAsJsonObject()
+                .getAsJsonArray("incompleteReplicas")
+                .isEmpty());
         TopicPartitionInfo partition = describePartition(TOPIC);
         assertThat(partition.replicas()).extracting(node -> node.id()).containsExactly(1, 2, 3);
         assertThat(partition.isr()).extracting(node -> node.id()).containsExactlyInAnyOrder(1, 2);
