@@ -315,6 +315,7 @@ end:
     }
 #endif
 #if MAX_SUBSTITUTES > 0
+    :: propose_release(BROKER_COUNT - 3)
     :: propose_release(BROKER_COUNT - 2)
     :: propose_release(BROKER_COUNT - 1)
 #endif

@@ -95,7 +95,7 @@ inline set_replicas(new_replicas) {
     metadata.isr = metadata.isr & metadata.replicas;
     admitted = admitted & metadata.replicas;
     intact = intact & metadata.replicas;
-    shared_slot = (CONTAINS(metadata.replicas, shared_slot) -> shared_slot : 0)
+    shared_slot = (SIZE(shared_slot & metadata.replicas) > 1 -> shared_slot & metadata.replicas : 0)
 }
 
 /* A leader that left the ISR is replaced in two steps: no leader, then any election. */
@@ -153,7 +153,7 @@ inline accept_proposal() {
     :: proposal == RELEASE ->
         /* Releasing an original promotes its substitute. */
         original_replicas = (CONTAINS(original_replicas, proposed_replica) ->
-            original_replicas ^ shared_slot : original_replicas);
+            original_replicas & ~proposed_replica | LOWEST(shared_slot & ~proposed_replica) : original_replicas);
         set_replicas(metadata.replicas & ~proposed_replica)
     :: proposal == COMPLETE_REASSIGNMENT ->
         set_replicas(metadata.targets);
@@ -187,14 +187,17 @@ inline reassign(new_targets) {
     }
 }
 
-/* The last two brokers substitute for each other. An election makes any broker the leader, so this pair is general enough. */
-#define SLOT_PAIR (BIT(BROKER_COUNT - 2) | BIT(BROKER_COUNT - 1))
+/* The last two brokers substitute for each other. An election makes any broker the leader, so this is general enough. */
+#ifndef SLOT_BROKERS
+#define SLOT_BROKERS (BIT(BROKER_COUNT - 2) | BIT(BROKER_COUNT - 1))
+#endif
 inline assign_substitute() {
     d_step {
-        substitute_count < MAX_SUBSTITUTES && SIZE(metadata.replicas & SLOT_PAIR) == 1 ->
+        substitute_count < MAX_SUBSTITUTES && (SLOT_BROKERS & ~metadata.replicas) != 0 &&
+            SLOT_COUNT(metadata.replicas & SLOT_BROKERS) == 1 ->
         substitute_count++;
-        shared_slot = SLOT_PAIR;
-        metadata.replicas = metadata.replicas | SLOT_PAIR;
+        metadata.replicas = metadata.replicas | LOWEST(SLOT_BROKERS & ~metadata.replicas);
+        shared_slot = metadata.replicas & SLOT_BROKERS;
         write_change()
     }
 }

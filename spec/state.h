@@ -55,7 +55,7 @@ byte intact = INITIAL_REPLICAS;            /* Those that still use that director
 byte answered;                             /* The replicas that have answered the current recovery election. */
 byte answer[BROKER_COUNT];
 byte complete = INITIAL_REPLICAS;          /* With TAIL_JOIN: the ISR members that are flagged as complete. */
-byte shared_slot;                          /* An original and its substitute, or nobody. Others have a slot each. */
+byte shared_slot;                          /* An original and its substitutes, or nobody. Others have a slot each. */
 byte forced_epoch; /* The last epoch that began with a forced election, or 0. */
 
 /* The brokers. */

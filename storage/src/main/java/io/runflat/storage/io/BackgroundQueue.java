@@ -45,6 +45,18 @@ public final class BackgroundQueue {
         }
     }
 
+    /** Like {@link #submitTask}, but runs {@code onFinished} on any thread afterwards, also if the task never starts. */
+    public void submitTask(IoTask task, Runnable onFinished) {
+        if (status.isStopped()) {
+            onFinished.run();
+            return;
+        }
+        loop.submitTask(0, () -> {
+            tryRunTask(task);
+            onFinished.run();
+        });
+    }
+
     private void runPacedTask() {
         if (tryRunTask(pacedTasks.element())) {
             pacedTasks.remove();

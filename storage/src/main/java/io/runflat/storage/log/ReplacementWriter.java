@@ -1,5 +1,6 @@
 package io.runflat.storage.log;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
@@ -151,19 +152,13 @@ final class ReplacementWriter implements RangeWriter {
             completion.accept(null);
             return;
         }
-        IoTask task = () -> {
-            T result = null;
-            try {
-                result = operation.runOperation(services.segmentWriter());
-            } finally {
-                completion.accept(result);
-            }
-        };
+        AtomicReference<@Nullable T> result = new AtomicReference<>();
+        IoTask task = () -> result.set(operation.runOperation(services.segmentWriter()));
         services.context()
                 .budget()
                 .requestOperation(
                         workClass,
                         sizeBytes,
-                        () -> services.context().background().submitTask(0, task));
+                        () -> services.context().background().submitTask(task, () -> completion.accept(result.get())));
     }
 }
