@@ -1,6 +1,5 @@
 package io.runflat.storage.log;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
@@ -21,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
