@@ -1,0 +1,46 @@
+# Clients of a silent broker
+
+A broker that is paused or without power closes no socket. Its partitions have new leaders after 1.5 s, but default clients waited 30 to 78 s.
+
+## What the clients' sources allow
+
+| Client | Finding |
+|---|---|
+| librdkafka | Any lost connection forces a metadata refresh. Current versions then drop a broker that is not listed, and retry its requests elsewhere |
+| Java 4.4 consumer | Any lost connection causes a refresh, and fetches move at once. The refresh goes to the least loaded node, which can be the silent one |
+| Java 4.4 producer | A refresh cancels no request, and [blocks the successors too](fault-latency.md#a-pause-during-the-return-of-leadership). Only `REBOOTSTRAP_REQUIRED` closes the connection |
+
+An error instead of a closed connection would also cause a refresh, but it stops a healthy partition until the refresh has returned.
+
+## Results
+
+Three brokers in network namespaces on a busy machine. The figures are each client's longest gap on any partition, in seconds.
+
+| Default client | Before, paused | Peers close connections, paused | The same, cut off |
+|---|---|---|---|
+| librdkafka 2.14 producer, 8 | 60 to 61 | 3.3 to 5.2 | 3.3 to 5.0 |
+| librdkafka 2.14 consumer, 8 | 47 to 78 | 2.3 to 3.6; one 30 | 3.1 to 4.4 |
+| Java consumer, 8 | 30 | Two 9; six 35 to 47 | Five 3.4 to 5.0; three 30 |
+| Java producer, 8 | 30 | 30 | 30 |
+
+In the middle run the load average was above 100, and a second broker was wrongly demoted. With three brokers, about half of the Java
+consumers send their refresh to the silent broker; more brokers should lower that share.
+
+| Java producer with [`REBOOTSTRAP_REQUIRED`](../experiments/rebootstrap/README.md), by its bootstrap list | Gap |
+|---|---|
+| All three brokers, 12 | Eight 3.7 to 4.7; four 30 to 35, on all partitions |
+| One healthy broker, 6 | 3.6 to 4.8 |
+| The silent broker, 6 | All partitions, until the run ended |
+
+A broker cannot know a client's bootstrap list, and the last row turns a delay into an outage. So it is not in the product.
+
+## Held joins
+
+A Java consumer waits 305 s for a JoinGroup response. The initial rebalance delay held each new group's request for 250 ms, and a coordinator
+that fell silent then stopped the group. The coordinator now answers `COORDINATOR_LOAD_IN_PROGRESS` during the delay, counts the client as
+pending, and completes the generation when all pending clients have returned. Only the Java client gets that answer, since librdkafka would
+retry after 1 s.
+
+@JOIN@
+
+Later rebalances still hold their joins. Polling there would make each one wait for the slowest application's next `poll`.
