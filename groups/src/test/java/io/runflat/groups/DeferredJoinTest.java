@@ -73,6 +73,6 @@ class DeferredJoinTest {
     }
 
     private static void assertJoinIsDeferred(TestMember member) {
-        assertThat(member.joinGroup().error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(member.joinGroup().error()).isEqualTo(GroupError.NOT_COORDINATOR);
     }
 }

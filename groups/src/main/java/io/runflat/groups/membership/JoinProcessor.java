@@ -39,7 +39,7 @@ final class JoinProcessor {
         } else if (!isCompatible(request)) {
             callback.accept(JoinResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL, memberId));
         } else if (known == null && deferJoin(request)) {
-            callback.accept(JoinResult.createFailure(GroupError.COORDINATOR_LOAD_IN_PROGRESS, memberId));
+            callback.accept(JoinResult.createFailure(GroupError.NOT_COORDINATOR, memberId));
         } else if (memberId.isEmpty() && instanceId != null) {
             rebalancer.getPendingIds().removeId(getPendingId(instanceId));
             joinStaticMember(request, instanceId, known, callback);
