@@ -37,10 +37,19 @@ A broker cannot know a client's bootstrap list, and the last row turns a delay i
 ## Held joins
 
 A Java consumer waits 305 s for a JoinGroup response. The initial rebalance delay held each new group's request for 250 ms, and a coordinator
-that fell silent then stopped the group. The coordinator now answers `COORDINATOR_LOAD_IN_PROGRESS` during the delay, counts the client as
-pending, and completes the generation when all pending clients have returned. Only the Java client gets that answer, since librdkafka would
-retry after 1 s.
+that fell silent then stopped the group. The coordinator now refuses the join during the delay, counts the client as pending, and completes the
+generation when all pending clients have returned. Only the Java client is refused, since librdkafka would retry after 1 s.
 
-@JOIN@
+45 threads formed new groups while one of three brokers was cut off for good, with the delay raised to 2 s to get enough cases:
+
+| Answer during the delay | Groups still waiting 75 s later | Median time to form |
+|---|---|---|
+| None: the join is held | 14 | 2,171 ms |
+| `COORDINATOR_LOAD_IN_PROGRESS` | 16 | 2,110 ms |
+| **`NOT_COORDINATOR`** | 2 | 2,225 ms |
+
+The first attempt gained nothing: the client sends its next join to the silent broker, with the same timeout. After `NOT_COORDINATOR` it
+reconnects, and a connection attempt has a short one. With the default delay on a machine under heavy load, the counts were too small
+to tell apart: 5 of 100 with the held join, and 3 of 120 now.
 
 Later rebalances still hold their joins. Polling there would make each one wait for the slowest application's next `poll`.
