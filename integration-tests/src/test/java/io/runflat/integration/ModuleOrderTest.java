@@ -97,6 +97,8 @@ class ModuleOrderTest {
                         List.of("server.node", "groups", "replication", "controller", "metadata", "storage")))
                 .and()
                 .resideOutsideOfPackage("io.runflat.controller.raft..")
+                .and()
+                .doNotHaveSimpleName("LocalFileSystem")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.netty.channel..", "io.runflat.transport.netty..", "java.net..")

@@ -1,0 +1,93 @@
+# State of any size, and what a checkpoint costs
+
+All figures come from a shared 32-core machine at a load average of 60 to 90, in single runs. Byte counts and operation counts are
+reliable; times are rough.
+
+## Histories in pieces
+
+With 2.65 million producers on a partition, fe0454a wrote a checkpoint record of 276 MB and refused to read more than 256 MiB. With
+1.5 million, the snapshot exceeded the transport's 128 MiB and halted the leader.
+
+Raising the limits would have moved the failure and kept a long encoding on the event loop. A history is now captured from copy-on-write
+pages and encoded in pieces. A piece has the layout of the whole version 1 history, so one decoder reads both.
+
+| Option for the follower's reset | Result |
+|---|---|
+| One WAL entry after the last piece | Not built: 150 MB in one entry delays every other log's commit |
+| Reset first, then add rows | Not built: a crash leaves a log without its producers |
+| Journal each piece, install at the end | Chosen. A checkpoint must then include the pieces received so far |
+
+The first checkpoint writer queued each megabyte as its own task, and two shards interleaved their logs' records. `CrashModelTest` found it.
+
+A directory that the fe0454a jars wrote, with a checkpoint of 275,603,456 bytes, opened with its ID, all 2,650,000 producers and a second log whole.
+Each checkpoint still rewrites every history, so a huge one is expensive on a small WAL.
+
+## Readers against writers
+
+| Data | Reader's limit | Finding |
+|---|---|---|
+| Checkpoint record | Was 256 MiB | Removed. A long record is verified in slices before it is allocated |
+| WAL entry | None; it spans frames | Only the reset was unbounded |
+| Replication message | 128 MiB | The snapshot was unbounded. A batch has at most 64 MiB |
+| Any internal message | 128 MiB | The sender halted. It now closes that connection |
+| Metadata entry | 32 MiB, and 96 MiB pending | Each leader stepped down in turn. Now fragments; no snapshot is taken between them |
+| Controller snapshot | None; sent in 1 MiB chunks | No change. It is one array, and the metadata's heap limit bounds it |
+| Feed to brokers | Was 128 MiB per item | Removed; items were already sent in fragments |
+| Group change and snapshot | None; written with at most 4 MiB and in chunks | No change |
+| Damaged ranges | 256, enforced by the same method on both sides | No change |
+
+Splitting a metadata entry between records was rejected: a failover between the parts could leave a fenced broker as a leader.
+
+## When may unreadable files go?
+
+"The ISR has other members" is not enough. After a common crash they are unfenced for seconds and may have the same damage. Waiting for
+the complete local copy needs the disk twice. The rule is readmission under the new directory ID by a complete leader, without a forced election.
+
+## Checkpoints of uncommitted data
+
+Three brokers with 1,200 MiB disks at 10 MiB/s took 30 MB/s with `acks=0` for 48 s, beside a checked client at 200 records/s.
+
+| | Highest latency of the checked client | Below 1 s again, after the overload |
+|---|---|---|
+| fe0454a | About 67 s | About 35 s |
+| Uncommitted data at most a fifth of the WAL | About 30 s | About 9 s |
+
+Writing uncommitted data only once, to side files, was not built: 768 MiB would still need minutes to drain. The checked client still saw gaps of
+about 15 s during the overload; their cause was not isolated.
+
+## Log buffers
+
+A synthetic run kept 256 MiB live on four threads, with changing sizes, a changing busiest thread and 2,000 long-lived small buffers.
+
+| Allocator | Peak per live byte |
+|---|---|
+| Netty's default pool | 3.4 reserved, 4.1 resident |
+| One arena, chunks of 4 or 2 MiB | 2.2 and 2.7 reserved |
+| `malloc` | 3.1 resident |
+| `malloc`, trimmed every second | 1.9 resident |
+| Addresses per size, `MADV_DONTNEED` above a spare | 1.06 by construction; `PageAllocatorTest` counts the pages |
+
+The guess that per-thread arenas were the whole cause was wrong. The price is a smallest chunk of 4 KiB instead of 2, and page faults when the sizes change.
+
+## Syncing 6,000 segments
+
+At 15,000 records/s on 6,000 partitions and ext4 loop disks, syncing about 5,985 segments took 16 s, paced, and checkpoints followed each other
+without a pause. One `syncfs` took 0.08 to 0.5 s. It is used only above 1,024 files, because it also waits for other programs' dirty pages.
+The machine was too busy to measure p99.
+
+## WAL compression
+
+| Payload of 1,000 bytes, 20,000 keyed records/s | WAL bytes per byte |
+|---|---|
+| fe0454a, random | 1.14 |
+| Random | 1.14 |
+| Binary telemetry | 0.55 |
+| JSON telemetry | 0.22 |
+
+With compressed segments, 86 s of JSON wrote 0.23 bytes per byte to the WAL and 0.18 in the background, by the threads' `write_bytes`. Zero-filling
+new WAL files added 0.27 in that run; it happens once, up to 1 GiB. The payloads are generated, not recorded.
+
+The first test for incompressible data estimated the entropy. Hexadecimal text passes it, and level 1 then costs 33 µs per 25 KB to halve it,
+twice on each replica. The test is now a search for repeated strings in 8 KiB, which costs 7 to 12 µs, with a backoff in the WAL.
+
+The simulator looked for batch IDs in raw blocks and reported compressed batches as not durable. It now decodes zstd frames too.
