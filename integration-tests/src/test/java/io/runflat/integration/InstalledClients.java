@@ -15,7 +15,11 @@ final class InstalledClients {
     private InstalledClients() {}
 
     static void requireClient(ExternalClient client) {
-        if (client.isInstalled()) {
+        requireClient(client.name(), client.isInstalled());
+    }
+
+    static void requireClient(String client, boolean isInstalled) {
+        if (isInstalled) {
             return;
         }
         String reason = "the client " + client + " is not installed; see docs/compatibility.md";

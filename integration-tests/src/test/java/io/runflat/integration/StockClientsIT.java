@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.bench.operations.ExternalClient;
+import io.runflat.local.SystemCommands;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -73,6 +75,24 @@ class StockClientsIT {
         assertThat(runKcat(groupArguments))
                 .as("records after the committed offset")
                 .isEmpty();
+    }
+
+    @Test
+    void saramaProducesIdempotentlyAndConsumesInAGroup() throws Exception {
+        Path goPath = Path.of("/usr/share/gocode");
+        InstalledClients.requireClient(
+                "Sarama",
+                SystemCommands.isInstalled("go") && Files.exists(goPath.resolve("src/github.com/Shopify/sarama")));
+        Path source = Path.of("src/test/resources/sarama_client.go").toAbsolutePath();
+        List<Object> environment =
+                List.of("GO111MODULE=off", "GOPATH=" + goPath, "GOCACHE=" + directory.resolve("go-cache"));
+
+        String output = runCommand(
+                directory, "env", environment, "go", "run", source, cluster.getBootstrapServers(), "sarama", 500);
+
+        assertThat(output.lines())
+                .containsExactlyElementsOf(
+                        IntStream.range(0, 500).mapToObj(Integer::toString).toList());
     }
 
     @Test
