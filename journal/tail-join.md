@@ -42,6 +42,19 @@ replace it: the same without skips (30 million states), and two slots on three b
 
 The first run of `backfill.pml` failed through an error in the model: Promela re-evaluates an inline's argument at each use.
 
+## First runs
+
+One run each on a shared machine with a load average of 50 to 70 on 32 cores, so the times are only indicative. Three brokers had
+350 replicas each, and one was killed, wiped and started. Times count from its launch.
+
+| Live messages/s | Backfilled | Serving | All replicas in the ISR | Complete |
+|---|---|---|---|---|
+| 0 | 1.46 GB | 3.2 s | 5.7 s | 11.7 s |
+| 3,000 | 0.65 GB | 3.8 s | 7.7 s | 14.1 s |
+
+Both miss the goal of 5 s from the launch. Letting every empty log skip at once should save the 1 s timeout of the small partitions.
+That was tried but not measured or kept: six tests of lost ranges and partial rebuilds assume that a wiped replica catches up in order.
+
 ## Open
 
 A follower that cannot keep up with the append rate used to stay outside the ISR. It now skips, is admitted, and is removed again, at most
