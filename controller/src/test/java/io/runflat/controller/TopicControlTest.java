@@ -67,7 +67,7 @@ class TopicControlTest {
                 new Topic("a", -1, -1, List.of(List.of(1, 1)), Map.of()),
                 new Topic("a", -1, -1, List.of(List.of(1, 2), List.of(1, 9)), Map.of()),
                 new Topic("a", -1, -1, List.of(List.of(1, 2), List.of(1)), Map.of()),
-                new Topic("a", 1, 1, List.of(), Map.of("cleanup.policy", "compact")));
+                new Topic("a", 1, 1, List.of(), Map.of("cleanup.policy", "archive")));
         assertThat(cluster.sendExpectingNoChange(new CreateTopicsRequest(topics, TopicDefaults.STANDARD, false))
                         .results())
                 .extracting(result -> result.outcome().error())
@@ -171,9 +171,9 @@ class TopicControlTest {
         AlterTopicConfigsRequest request = createAlteration(
                 cluster.createPartition("topic", 1).topicId(),
                 new Change("retention.ms", Operation.SET, "5"),
-                new Change("cleanup.policy", Operation.APPEND, "compact"));
+                new Change("cleanup.policy", Operation.APPEND, "archive"));
         assertThat(cluster.sendExpectingNoChange(request).outcomes().getFirst().message())
-                .contains("compaction is not supported");
+                .contains("cleanup.policy=delete,archive");
     }
 
     @Test

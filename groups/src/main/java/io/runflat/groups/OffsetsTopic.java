@@ -33,9 +33,14 @@ final class OffsetsTopic {
 
     /** Only trimming removes entries. It frees whole segments, so they are small. */
     private static final Map<String, String> SETTINGS = Map.of(
-            TopicSetting.RETENTION_MS.getName(), "-1",
-            TopicSetting.RETENTION_BYTES.getName(), "-1",
-            TopicSetting.SEGMENT_BYTES.getName(), Integer.toString(16 << 20));
+            TopicSetting.CLEANUP_POLICY.getName(),
+            "delete",
+            TopicSetting.RETENTION_MS.getName(),
+            "-1",
+            TopicSetting.RETENTION_BYTES.getName(),
+            "-1",
+            TopicSetting.SEGMENT_BYTES.getName(),
+            Integer.toString(16 << 20));
 
     private final CreateTopicsRequest.Topic topic;
     private final TopicDefaults topicDefaults;

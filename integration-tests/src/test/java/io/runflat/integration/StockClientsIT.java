@@ -118,9 +118,9 @@ class StockClientsIT {
     }
 
     @Test
-    void refusesCompaction() {
-        NewTopic topic = new NewTopic("compacted", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
-        assertThatThrownBy(() -> clients.createTopic(topic)).hasMessageContaining("compaction is not supported");
+    void refusesTieredStorage() {
+        NewTopic topic = new NewTopic("tiered", 1, (short) 3).configs(Map.of("remote.storage.enable", "true"));
+        assertThatThrownBy(() -> clients.createTopic(topic)).hasMessageContaining("tiered storage is not supported");
     }
 
     @Test

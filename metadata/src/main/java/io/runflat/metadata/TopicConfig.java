@@ -45,6 +45,14 @@ public record TopicConfig(
                 broker);
     }
 
+    public boolean isCompacted() {
+        return getValue(TopicSetting.CLEANUP_POLICY).contains("compact");
+    }
+
+    public CleanupPolicy getCleanupPolicy() {
+        return CleanupPolicy.parsePolicy(this);
+    }
+
     public String getValue(TopicSetting setting) {
         return resolveValue(setting, overrides, brokerDefaults);
     }

@@ -15,8 +15,8 @@ public enum TopicSetting {
             "log.cleanup.policy",
             Type.LIST,
             "delete",
-            requireChoice("compaction is not supported", "delete"),
-            "Old segments are deleted. Compaction is not supported."),
+            requirePolicies(),
+            "Whether old segments are deleted, the log is compacted to the last record of each key, or both."),
     COMPRESSION_TYPE(
             "compression.type",
             "compression.type",
@@ -24,6 +24,13 @@ public enum TopicSetting {
             "producer",
             requireChoice("the codec is unknown", "producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"),
             "Brokers compress stored data with zstd for every value, and consumers get each batch as its producer sent it."),
+    DELETE_RETENTION_MS(
+            "delete.retention.ms",
+            "log.cleaner.delete.retention.ms",
+            Type.LONG,
+            "86400000",
+            requireRange(0, Long.MAX_VALUE),
+            "How long a tombstone stays after every replica has removed the older records of its key."),
     FILE_DELETE_DELAY_MS(
             "file.delete.delay.ms",
             null,
@@ -66,6 +73,13 @@ public enum TopicSetting {
             "",
             requireReplicaList(),
             "The replicas that, as leaders, throttle the catch-up of their followers."),
+    MAX_COMPACTION_LAG_MS(
+            "max.compaction.lag.ms",
+            "log.cleaner.max.compaction.lag.ms",
+            Type.LONG,
+            "9223372036854775807",
+            requireRange(1, Long.MAX_VALUE),
+            "The age by which a record is due for compaction, whatever the dirty ratio."),
     MAX_MESSAGE_BYTES(
             "max.message.bytes",
             "message.max.bytes",
@@ -94,6 +108,20 @@ public enum TopicSetting {
             "CreateTime",
             requireChoice("the timestamp type is unknown", "CreateTime", "LogAppendTime"),
             "Whether records keep the producer's timestamp or get the leader's."),
+    MIN_CLEANABLE_DIRTY_RATIO(
+            "min.cleanable.dirty.ratio",
+            "log.cleaner.min.cleanable.ratio",
+            Type.DOUBLE,
+            "0.5",
+            requireFraction(),
+            "The uncompacted fraction of a log at which compaction starts."),
+    MIN_COMPACTION_LAG_MS(
+            "min.compaction.lag.ms",
+            "log.cleaner.min.compaction.lag.ms",
+            Type.LONG,
+            "0",
+            requireRange(0, Long.MAX_VALUE),
+            "The age below which a record is not compacted."),
     MIN_INSYNC_REPLICAS(
             "min.insync.replicas",
             "min.insync.replicas",
@@ -171,6 +199,7 @@ public enum TopicSetting {
         STRING,
         INT,
         LONG,
+        DOUBLE,
         LIST
     }
 
@@ -268,6 +297,45 @@ public enum TopicSetting {
     public String normalizeValue(String value) {
         String text = value.strip();
         return validator.parseValue(settingName, type == Type.BOOLEAN ? text.toLowerCase(Locale.ROOT) : text);
+    }
+
+    /** Returns whether nodes below cluster version 2 refuse this setting with {@code value}, because it concerns compaction. */
+    public boolean needsCompaction(String value) {
+        return switch (this) {
+            case CLEANUP_POLICY -> value.contains("compact");
+            case DELETE_RETENTION_MS, MAX_COMPACTION_LAG_MS, MIN_CLEANABLE_DIRTY_RATIO, MIN_COMPACTION_LAG_MS -> true;
+            default -> false;
+        };
+    }
+
+    private static Validator requirePolicies() {
+        String validValues = "delete, compact or compact,delete";
+        return new Validator(validValues, value -> {
+            List<String> policies = Arrays.stream(value.split(",", -1))
+                    .map(String::strip)
+                    .distinct()
+                    .toList();
+            if (!List.of("delete", "compact").containsAll(policies)) {
+                throw new IllegalArgumentException("expected " + validValues);
+            }
+            return String.join(",", policies);
+        });
+    }
+
+    private static Validator requireFraction() {
+        String validValues = "a number from 0 to 1";
+        return new Validator(validValues, value -> {
+            double number;
+            try {
+                number = Double.parseDouble(value);
+            } catch (NumberFormatException e) {
+                throw new IllegalArgumentException("expected " + validValues, e);
+            }
+            if (!(number >= 0 && number <= 1)) {
+                throw new IllegalArgumentException("expected " + validValues);
+            }
+            return Double.toString(number);
+        });
     }
 
     private static Validator requireReplicaList() {

@@ -31,7 +31,8 @@ class TopicConfigTest {
 
     @ParameterizedTest
     @CsvSource({
-        "cleanup.policy, compact, compaction is not supported",
+        "cleanup.policy, archive, expected delete",
+        "min.cleanable.dirty.ratio, NaN, expected a number from 0 to 1",
         "unclean.leader.election.enable, TRUE, unclean election is not supported",
         "compression.type, brotli, the codec is unknown",
         "no.such.setting, true, no.such.setting is not supported",

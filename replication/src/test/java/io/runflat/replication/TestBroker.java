@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
@@ -9,6 +10,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.IoLoops;
@@ -105,7 +107,8 @@ final class TestBroker {
                 ioLoops,
                 scheduler.createRandom(),
                 process.getAllocator()));
-        directory.getLogStore(0).setClusterClock(new ControllerClocks().startClusterClock(process));
+        ClusterClock clusterClock = new ControllerClocks().startClusterClock(process);
+        directory.getLogStore(0).setClusterClock(clusterClock);
         scheduler.runUntilComplete(directory.start(1));
         manager = new ReplicaManager(
                 id,
@@ -114,7 +117,9 @@ final class TestBroker {
                 false,
                 maxCatchUpBytes,
                 network.createTransport(process, endpoint),
-                controller);
+                controller,
+                new CompactionWorker(process.createIoLoop("compaction"), new TestRecordFilter(), 1 << 20, id),
+                clusterClock);
     }
 
     void crash() {

@@ -2,6 +2,7 @@ package io.runflat.storage;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which offsets of a log are held and which are absent, and the bulk access that repair, backfill and compaction share.
@@ -45,4 +46,20 @@ public interface LogRanges {
 
     /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
     RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);
+
+    /** No held range at or above this offset is compacted. */
+    long getCompactedEndOffset();
+
+    /**
+     * Returns whether the log would keep the invariant of {@link CompactionState} with such a copy of {@code range}. A commit
+     * checks this again.
+     */
+    boolean admitRange(OffsetRange range, CompactionState compaction);
+
+    /**
+     * Returns the first range from {@code offset} that must be replaced before the last copy that was refused can be admitted: it
+     * may hold values whose tombstones that copy lacks.
+     */
+    @Nullable
+    OffsetRange findStaleRange(long offset);
 }

@@ -23,7 +23,7 @@ public interface RangeWriter {
      * Syncs the file, and then atomically replaces the offsets that it holds, whether they were held, absent or damaged.
      * {@code callback} receives true once that is durable, and false if the log is unchanged.
      *
-     * @param times null keeps the times of the held data that is replaced
+     * @param times null for uncompacted data that keeps the write time of the held data that it replaces
      */
     void commitRange(@Nullable WriteTimes times, Consumer<Boolean> callback);
 

@@ -52,6 +52,7 @@ public final class TopicConfigControl {
             }
             TopicConfig current = topic.getConfig();
             TopicConfig config = computeConfig(current, alteration);
+            TopicValidation.checkCompaction(writer.getState(), topic.getName(), config);
             if (config.retentionMs() != current.retentionMs() || config.retentionBytes() != current.retentionBytes()) {
                 TopicValidation.checkNotInternal(topic, "change the retention of");
             }

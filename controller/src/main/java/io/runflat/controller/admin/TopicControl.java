@@ -88,6 +88,7 @@ public final class TopicControl {
         tombstones.checkNameIsReleased(topic.name());
         TopicConfig config =
                 TopicValidation.parseConfig(topic.settings(), request.defaults().settings());
+        TopicValidation.checkCompaction(state, topic.name(), config);
         Layout layout = resolveLayout(topic, request.defaults());
         List<List<Integer>> assignments = placePartitions(
                 layout, List.of(), ClusterCapacity.estimateTopic(topic.name(), config), placer, capacity);

@@ -7,10 +7,13 @@ import static io.runflat.controller.protocol.ControllerError.INVALID_REPLICA_ASS
 import io.runflat.controller.placement.ReplicaPlacer;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.CleanupPolicy;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicNames;
+import io.runflat.metadata.TopicSetting;
 import io.runflat.metadata.TopicState;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,33 @@ public final class TopicValidation {
             return TopicConfig.create(overrides, brokerDefaults);
         } catch (IllegalArgumentException e) {
             throw new RefusalException(ControllerError.INVALID_CONFIG, String.valueOf(e.getMessage()));
+        }
+    }
+
+    public static void checkCompaction(MetadataState state, String topicName, TopicConfig config) {
+        if (config.isCompacted() && topicName.equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+            throw new RefusalException(
+                    ControllerError.INVALID_CONFIG,
+                    "Cannot compact internal topic " + topicName + ": its coordinators trim it");
+        }
+        CleanupPolicy policy = config.getCleanupPolicy();
+        if (policy.minLagMs() > policy.maxLagMs()) {
+            throw new RefusalException(
+                    ControllerError.INVALID_CONFIG,
+                    "min.compaction.lag.ms=" + policy.minLagMs() + " exceeds max.compaction.lag.ms="
+                            + policy.maxLagMs());
+        }
+        if (state.getClusterVersion() < ClusterVersion.SLOTS) {
+            config.overrides().forEach(TopicValidation::refuseCompaction);
+            config.brokerDefaults().forEach(TopicValidation::refuseCompaction);
+        }
+    }
+
+    private static void refuseCompaction(String settingName, String value) {
+        if (TopicSetting.getByName(settingName).needsCompaction(value)) {
+            throw new RefusalException(
+                    ControllerError.INVALID_CONFIG,
+                    settingName + "=" + value + " requires cluster version 2; upgrade all nodes first");
         }
     }
 

@@ -32,6 +32,7 @@ final class PartitionReader implements BatchSink {
     private final RecordBuffer buffer;
     private final RackRouter rackRouter;
     private @Nullable SessionPartition target;
+    private long targetEndOffset;
 
     PartitionReader(RecordBuffer buffer, RackRouter rackRouter) {
         this.rackRouter = rackRouter;
@@ -92,7 +93,17 @@ final class PartitionReader implements BatchSink {
 
     @Override
     public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
-        buffer.addBatches(source, index, length, Objects.requireNonNull(target).extendRecords(endOffset));
+        SessionPartition partition = Objects.requireNonNull(target);
+        // KafkaJS repeats a fetch whose response has no record, so a response starts with a gap only at the end of the
+        // log.
+        if (length == RecordBatches.HEADER_SIZE
+                && partition.getRecordBytes() == 0
+                && endOffset < targetEndOffset
+                && RecordBatches.isGap(source, index)) {
+            partition.skipGap(endOffset);
+        } else {
+            buffer.addBatches(source, index, length, partition.extendRecords(endOffset));
+        }
     }
 
     /** Only the leader may reset or truncate a client's position, so every doubt sends the client there. */
@@ -126,6 +137,7 @@ final class PartitionReader implements BatchSink {
     private Result readBatches(
             SessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
         target = partition;
+        targetEndOffset = replica.getHighWatermark();
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
         while (partition.getReadOffset() < replica.getHighWatermark()) {
             int responseBytes = buffer.getSizeBytes();
@@ -134,8 +146,8 @@ final class PartitionReader implements BatchSink {
             if (maxBytes < RecordBatches.HEADER_SIZE && responseBytes > 0) {
                 return Result.LIMITED;
             }
-            ReadStatus status = replica.read(
-                    partition.getReadOffset(), Math.max(maxBytes, 0), allowsOversize && responseBytes == 0, this);
+            long offset = partition.getReadOffset();
+            ReadStatus status = replica.read(offset, Math.max(maxBytes, 0), allowsOversize && responseBytes == 0, this);
             if (status == ReadStatus.PENDING) {
                 return Result.PENDING;
             }
@@ -148,7 +160,7 @@ final class PartitionReader implements BatchSink {
             if (status == ReadStatus.LOST) {
                 return failPartition(partition, Errors.CORRUPT_MESSAGE);
             }
-            if (buffer.getSizeBytes() == responseBytes) {
+            if (partition.getReadOffset() == offset) {
                 return Result.LIMITED;
             }
         }

@@ -105,6 +105,11 @@ final class SessionPartition {
         return records == null ? 0 : records.sizeInBytes();
     }
 
+    /** Continues after offsets that have no records. */
+    void skipGap(long endOffset) {
+        readOffset = endOffset;
+    }
+
     /** Returns the destination of batches that end at {@code endOffset}. */
     BufferedRecords extendRecords(long endOffset) {
         readOffset = endOffset;

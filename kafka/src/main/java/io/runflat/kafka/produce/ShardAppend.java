@@ -172,7 +172,7 @@ final class ShardAppend {
             try {
                 BatchValidator.RecordSummary records =
                         BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
-                validationError = BatchValidator.checkTimestamps(
+                validationError = BatchValidator.checkTopicRules(
                         records, config, queue.getShard().getLoop().getClock());
                 long byteCount = records.decompressedBytes();
                 decompressedBytes +=

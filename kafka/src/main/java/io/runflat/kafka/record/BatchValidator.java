@@ -20,7 +20,7 @@ public final class BatchValidator {
     private static final long NO_TIMESTAMP = -1;
 
     /** {@code minTimestampMs} ignores records without a timestamp. */
-    public record RecordSummary(long decompressedBytes, long minTimestampMs, long maxTimestampMs) {}
+    public record RecordSummary(long decompressedBytes, long minTimestampMs, long maxTimestampMs, boolean hasAllKeys) {}
 
     private BatchValidator() {}
 
@@ -69,6 +69,7 @@ public final class BatchValidator {
     public static RecordSummary checkRecords(ByteBuf buffer, int index, long limitBytes) {
         int recordCount = RecordBatches.getRecordCount(buffer, index);
         try (RecordReader reader = RecordReader.openBatch(buffer, index, limitBytes)) {
+            boolean hasAllKeys = true;
             long minTimestamp = Long.MAX_VALUE;
             long maxTimestamp = Long.MIN_VALUE;
             for (int i = 0; i < recordCount; i++) {
@@ -76,6 +77,7 @@ public final class BatchValidator {
                 if (reader.getOffsetDelta() != i) {
                     throw new MalformedDataException("record " + i + " has offset delta " + reader.getOffsetDelta());
                 }
+                hasAllKeys &= reader.hasKey();
                 minTimestamp = reader.getTimestamp() == NO_TIMESTAMP
                         ? minTimestamp
                         : Math.min(minTimestamp, reader.getTimestamp());
@@ -88,11 +90,17 @@ public final class BatchValidator {
                 RecordBatches.setAttributesAndMaxTimestamp(
                         buffer, index, RecordBatches.getAttributes(buffer, index), maxTimestamp);
             }
-            return new RecordSummary(reader.getDecompressedBytes(), minTimestamp, maxTimestamp);
+            return new RecordSummary(reader.getDecompressedBytes(), minTimestamp, maxTimestamp, hasAllKeys);
         }
     }
 
-    public static ApiError checkTimestamps(RecordSummary records, TopicConfig config, Clock clock) {
+    public static ApiError checkTopicRules(RecordSummary records, TopicConfig config, Clock clock) {
+        return !records.hasAllKeys() && config.isCompacted()
+                ? createInvalidRecordError("a topic with cleanup.policy=compact cannot accept a record without a key")
+                : checkTimestamps(records, config, clock);
+    }
+
+    private static ApiError checkTimestamps(RecordSummary records, TopicConfig config, Clock clock) {
         long beforeMs = config.getLimit(TopicSetting.MESSAGE_TIMESTAMP_BEFORE_MAX_MS);
         long afterMs = config.getLimit(TopicSetting.MESSAGE_TIMESTAMP_AFTER_MAX_MS);
         if (config.logAppendTime() || (beforeMs == Long.MAX_VALUE && afterMs == Long.MAX_VALUE)) {

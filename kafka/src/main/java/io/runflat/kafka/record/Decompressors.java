@@ -50,6 +50,10 @@ public final class Decompressors {
         }
     }
 
+    static OutputStream openCompressor(int codecId, ByteBufferOutputStream output) {
+        return CODECS.get(codecId).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2);
+    }
+
     static InputStream openStream(int codecId, ByteBuffer source, long limitBytes, BufferSupplier buffers) {
         if (codecId >= CODECS.size()) {
             throw new MalformedDataException("unknown compression codec " + codecId);

@@ -38,6 +38,7 @@ public final class RecordReader implements AutoCloseable {
     private long baseTimestamp;
     private long timestamp;
     private int offsetDelta;
+    private boolean hasKey;
 
     private RecordReader() {}
 
@@ -56,6 +57,10 @@ public final class RecordReader implements AutoCloseable {
     /** The creation time of the last record read. */
     public long getTimestamp() {
         return timestamp;
+    }
+
+    boolean hasKey() {
+        return hasKey;
     }
 
     public int getOffsetDelta() {
@@ -77,7 +82,7 @@ public final class RecordReader implements AutoCloseable {
         readByte(); // Attributes, unused.
         timestamp = baseTimestamp + readVarlong(10);
         offsetDelta = readVarint();
-        skipField("key", -1);
+        hasKey = skipField("key", -1) >= 0;
         skipField("value", -1);
         int headerCount = readVarint();
         if (headerCount < 0) {
@@ -141,7 +146,8 @@ public final class RecordReader implements AutoCloseable {
         return decompressedBytes - (endIndex - index);
     }
 
-    private void skipField(String fieldName, int minLength) {
+    /** Returns a negative value for a null field. */
+    private int skipField(String fieldName, int minLength) {
         int length = readVarint();
         if (length < minLength) {
             throw new MalformedDataException("invalid " + fieldName + " length " + length);
@@ -155,6 +161,7 @@ public final class RecordReader implements AutoCloseable {
             requireMoreBytes();
         }
         skipBytes(Math.max(length, 0));
+        return length;
     }
 
     private void skipBytes(int byteCount) {

@@ -29,7 +29,7 @@ final class StoredBatchSearch implements BatchSink {
         READING,
         /** The log cannot be read now. */
         FAILED,
-        /** The batch was deleted or lost, never existed, or is too far from the producer's other batches. */
+        /** The batch was deleted, compacted or lost, never existed, or is too far from the producer's other batches. */
         NOT_FOUND,
         OTHER_CONTENT,
         SAME_CONTENT
@@ -108,7 +108,10 @@ final class StoredBatchSearch implements BatchSink {
         if (RecordBatches.getProducerId(source, index) == batch.identity.producerId()) {
             int order = batch.identity.compareSequence(
                     RecordBatches.getProducerEpoch(source, index), RecordBatches.getBaseSequence(source, index));
-            if (order == 0) {
+            if (order == 0
+                    && RecordBatches.getRecordCount(source, index) <= RecordBatches.getLastOffsetDelta(source, index)) {
+                status = Status.NOT_FOUND;
+            } else if (order == 0) {
                 compareContent(source.slice(index, RecordBatches.getSize(source, index)));
             } else if (order > 0) {
                 lowOffset = scanOffset;

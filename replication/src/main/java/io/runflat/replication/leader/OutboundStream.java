@@ -264,7 +264,11 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         sentHighWatermark = log.getCommittedOffset();
         int batchesIndex = LeaderMessages.startData(message, id, sentEpoch, sentHighWatermark);
         ReadStatus status = ReadStatus.OK;
-        if (sentOffset < endOffset && batchesIndex < chunkEndIndex) {
+        if (sentOffset < endOffset && sentOffset < log.getRanges().getCompactedEndOffset()) {
+            // Compacted batches would give the follower a wrong producer history and no compaction state, so it must
+            // skip.
+            status = ReadStatus.FAILED;
+        } else if (sentOffset < endOffset && batchesIndex < chunkEndIndex) {
             currentMessage = message;
             status = log.read(sentOffset, endOffset, chunkEndIndex - batchesIndex, true, this);
             currentMessage = null;

@@ -26,6 +26,7 @@ final class TailJoinPolicy {
         return hasTimedOut(replica.getShard(), follower)
                 || !replica.getInfo().shouldBackfill(follower.brokerId)
                 || hasAbsentRangeAbove(log, nextOffset)
+                || nextOffset < log.getRanges().getCompactedEndOffset()
                 || log.getRanges().estimateBytes(nextOffset, log.getCommittedOffset())
                         > replica.getShard().getMaxCatchUpBytes();
     }

@@ -5,6 +5,7 @@ import static io.runflat.common.Checks.checkFormat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.WriteTimes;
@@ -17,7 +18,7 @@ import io.runflat.storage.WriteTimes;
  * @param leaderEpoch the epoch of the first batch, if there is one
  */
 public record RepairResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
-    public static final int MAX_HEADER_SIZE = 8 * Long.BYTES + Integer.BYTES;
+    public static final int MAX_HEADER_SIZE = 7 * Long.BYTES + Integer.BYTES + CompactionState.SIZE;
 
     public static RepairResponse createUnavailable(long offset) {
         return new RepairResponse(0, offset, LogPosition.NO_EPOCH, new RangeData.Unavailable());
@@ -47,7 +48,8 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
         int leaderEpoch = message.readInt();
         OffsetRange range = new OffsetRange(Fields.readLong(message), Fields.readLong(message));
         long heldEndOffset = Fields.readLong(message);
-        WriteTimes times = new WriteTimes(Fields.readLong(message), Fields.readLong(message));
+        Fields.requireBytes(message, Long.BYTES + CompactionState.SIZE);
+        WriteTimes times = new WriteTimes(message.readLong(), CompactionState.readFrom(message));
         checkFormat(
                 0 <= range.startOffset()
                         && range.startOffset() < range.endOffset()
@@ -71,7 +73,8 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
         if (data instanceof RangeData.Records(ByteBuf bytes, OffsetRange range, long heldEndOffset, WriteTimes times)) {
             if (protocolVersion > 1) {
                 message.writeInt(leaderEpoch).writeLong(range.startOffset()).writeLong(range.endOffset());
-                message.writeLong(heldEndOffset).writeLong(times.writeTimeMs()).writeLong(times.compactionTimeMs());
+                message.writeLong(heldEndOffset).writeLong(times.writeTimeMs());
+                times.compaction().writeTo(message);
             }
             message.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
         }

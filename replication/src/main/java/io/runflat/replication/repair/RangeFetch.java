@@ -8,6 +8,7 @@ import io.runflat.replication.protocol.RepairRequest.Purpose;
 import io.runflat.replication.protocol.RepairResponse;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
@@ -204,6 +205,22 @@ final class RangeFetch {
 
     private void writeRecords(RangeData.Records records) {
         long firstOffset = records.range().startOffset();
+        CompactionState compaction = records.times().compaction();
+        if (times != null && !times.compaction().equals(compaction)) {
+            // A file has one compaction state, so the next fetch continues here.
+            endOffset = nextOffset;
+            return;
+        }
+        if (times == null
+                && !log.getRanges()
+                        .admitRange(
+                                new OffsetRange(
+                                        firstOffset,
+                                        Math.max(firstOffset, Math.min(endOffset, records.heldEndOffset()))),
+                                compaction)) {
+            remainingPeers.remove();
+            return;
+        }
         RangeWriter current = writer;
         if (current == null && firstOffset <= Math.max(nextOffset, log.getStartOffset()) && firstOffset < endOffset) {
             current = log.getRanges()
@@ -214,7 +231,9 @@ final class RangeFetch {
             remainingPeers.remove();
             return;
         }
-        times = times == null ? records.times() : times.mergeWith(records.times());
+        times = times == null
+                ? records.times()
+                : times.raiseWriteTime(records.times().writeTimeMs());
         endOffset = Math.min(endOffset, records.heldEndOffset());
         nextOffset = Math.min(endOffset, records.range().endOffset());
         long expectedEndOffset = nextOffset;

@@ -3,6 +3,7 @@ package io.runflat.replication.shard;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
@@ -110,8 +111,12 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     private void applyConfig() {
         TopicConfig config = state.getTopic().config();
+        CleanupPolicy policy = config.getCleanupPolicy();
         log.setConfig(new LogConfig(
-                config.retentionMs(), config.retentionBytes(), config.segmentBytes(), config.segmentMs()));
+                policy.deletes() ? config.retentionMs() : LogConfig.UNLIMITED,
+                policy.deletes() ? config.retentionBytes() : LogConfig.UNLIMITED,
+                config.segmentBytes(),
+                Math.min(config.segmentMs(), policy.getMaxWaitMs())));
     }
 
     private void startRole() {

@@ -1,6 +1,7 @@
 package io.runflat.replication.shard;
 
 import io.runflat.common.Clock;
+import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.client.MetadataListener;
@@ -8,6 +9,8 @@ import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import io.runflat.replication.compaction.CompactionWorker;
+import io.runflat.replication.compaction.ShardCompactor;
 import io.runflat.replication.state.CatchUpThrottle;
 import io.runflat.replication.state.FollowerDelayListener;
 import io.runflat.replication.state.ShardContext;
@@ -42,7 +45,9 @@ public final class ReplicaManager implements Shards, MetadataListener {
             boolean directoryMissing,
             long maxCatchUpBytes,
             Transport transport,
-            ControllerChannel controller) {
+            ControllerChannel controller,
+            CompactionWorker compactionWorker,
+            ClusterClock clusterClock) {
         Clock clock = shardLoops.getFirst().getClock();
         CatchUpThrottle leaderThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.LEADER_THROTTLED_RATE);
         CatchUpThrottle followerThrottle = new CatchUpThrottle(brokerId, clock, BrokerSetting.FOLLOWER_THROTTLED_RATE);
@@ -53,7 +58,9 @@ public final class ReplicaManager implements Shards, MetadataListener {
                 .mapToObj(index -> {
                     ShardContext context = contexts.get(index);
                     ShardLogs logs = new ShardLogs(context, index, directories, directoryMissing);
-                    return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller);
+                    ShardCompactor compactor =
+                            new ShardCompactor(index, context.getLoop(), transport, compactionWorker, clusterClock);
+                    return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller, compactor);
                 })
                 .toList();
         this.backfillTracker = new BackfillTracker(clock, shards.size());

@@ -13,6 +13,7 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.admission.ForwardingService;
+import io.runflat.replication.compaction.ShardCompactor;
 import io.runflat.replication.follower.LeaderSessions;
 import io.runflat.replication.leader.FollowerSession;
 import io.runflat.replication.leader.FollowerSessions;
@@ -51,6 +52,7 @@ final class ReplicaShard implements Shard {
     private final ShardLogs logs;
     private final RepairScheduler repairs;
     private final BatchForwarder forwarder;
+    private final ShardCompactor compactor;
     private final ProposalBatcher proposals;
     private final LeaderSessions leaderSessions;
     private final FollowerSessions followerSessions;
@@ -68,7 +70,9 @@ final class ReplicaShard implements Shard {
             ShardContext context,
             ShardLogs logs,
             Transport transport,
-            ControllerChannel controller) {
+            ControllerChannel controller,
+            ShardCompactor compactor) {
+        this.compactor = compactor;
         this.index = index;
         this.shardCount = shardCount;
         this.context = context;
@@ -186,6 +190,7 @@ final class ReplicaShard implements Shard {
         Replica existing = replicas.get(partitionId);
         if (existing != null) {
             existing.applyTopic(topic);
+            compactor.updateReplica(existing.getState());
             logs.deleteObsoleteCopies(existing.getState());
         } else {
             scheduleChange(partitionId);
@@ -216,6 +221,7 @@ final class ReplicaShard implements Shard {
         if (state != null) {
             Replica replica = new Replica(state, proposals, leaderSessions, followerSessions, repairs, forwarder);
             replicas.put(partitionId, replica);
+            compactor.updateReplica(state);
             replicaListeners.forEach(listener -> listener.accept(replica));
             if (state.getInfo().recovering()) {
                 positionReporter.startReporting();
@@ -243,6 +249,7 @@ final class ReplicaShard implements Shard {
     private boolean closeReplica(PartitionId partitionId) {
         Replica replica = replicas.remove(partitionId);
         if (replica != null) {
+            compactor.removeReplica(partitionId);
             replica.close();
         }
         return replica != null;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.storage.IoLoops;
 import io.runflat.storage.StorageConfig;
 import io.runflat.transport.Transport;
@@ -23,6 +24,7 @@ import java.util.random.RandomGenerator;
 public record BrokerEnvironment(
         EventLoop controlLoop,
         List<EventLoop> shardLoops,
+        CompactionWorker compactionWorker,
         List<Disk> disks,
         Transport transport,
         RandomGenerator random,

@@ -5,6 +5,7 @@ import io.runflat.controller.client.BrokerLifecycle;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.GroupCoordinators;
 import io.runflat.replication.Shards;
+import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.replication.status.BackfillProgress;
 import io.runflat.storage.DataDirectory;
@@ -21,6 +22,7 @@ public final class BrokerNode {
     private final BrokerLifecycle lifecycle;
     private final ControllerChannel controllerChannel;
     private final ReplicaManager replicaManager;
+    private final CompactionWorker compactionWorker;
     private final GroupCoordinators groupCoordinators;
 
     private BrokerNode(
@@ -29,6 +31,7 @@ public final class BrokerNode {
             List<DataDirectory> directories,
             SplittableRandom random) {
         this.directories = directories;
+        compactionWorker = environment.compactionWorker();
         lifecycle = new BrokerLifecycle(
                 config.identity(),
                 config.controllers(),
@@ -45,7 +48,9 @@ public final class BrokerNode {
                 directories.size() < environment.disks().size(),
                 config.maxCatchUpBytes(),
                 environment.transport(),
-                controllerChannel);
+                controllerChannel,
+                compactionWorker,
+                lifecycle.getClusterClock());
         groupCoordinators = GroupCoordinators.start(
                 config.groups(),
                 config.topicDefaults(),
@@ -78,6 +83,10 @@ public final class BrokerNode {
     /** Registers with the controller, retrying without limit. Completes when the broker is serving. */
     public CompletableFuture<Void> start() {
         return lifecycle.start(List.of(replicaManager));
+    }
+
+    public CompactionWorker.Statistics getCompactionStatistics() {
+        return compactionWorker.getStatistics();
     }
 
     public BackfillProgress getBackfillProgress() {

@@ -7,7 +7,9 @@ import io.runflat.common.Endpoint;
 import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
 import io.runflat.kafka.group.GroupApis;
+import io.runflat.kafka.record.BatchFilter;
 import io.runflat.kafka.security.ConnectionCounter;
+import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerEnvironment;
 import io.runflat.server.node.BrokerNode;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A broker with its event loops, listeners and Kafka front end. */
 final class BrokerProcess extends NodeProcess {
+    private static final int MAX_KEY_MAP_BYTES = 1 << 30;
     private static final long HANDOVER_TIMEOUT_MS = BrokerNode.HANDOVER_TIMEOUT_MS + 2_000;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
     private static final long VOLUME_QUERY_TIMEOUT_MS = 15_000;
@@ -119,6 +122,11 @@ final class BrokerProcess extends NodeProcess {
         BrokerEnvironment environment = new BrokerEnvironment(
                 controlLoop,
                 List.copyOf(shardLoops),
+                new CompactionWorker(
+                        ThreadEventLoop.start("compaction"),
+                        new BatchFilter(),
+                        (int) Math.min(MAX_KEY_MAP_BYTES, Runtime.getRuntime().maxMemory() / 16),
+                        new SecureRandom().nextLong()),
                 IntStream.range(0, config.getDirectories().size())
                         .mapToObj(this::createDisk)
                         .toList(),

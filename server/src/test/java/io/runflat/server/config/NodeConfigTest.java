@@ -112,7 +112,7 @@ class NodeConfigTest {
             controller.quorum.voters=2@0.0.0.0:1 | no host that other nodes can connect to
             group.min.session.timeout.ms=2000000 | exceeds group.max.session.timeout.ms=1800000
             min.insync.replicas=0 | min.insync.replicas=0: expected an integer from 1
-            log.cleanup.policy=compact | Invalid log.cleanup.policy=compact: compaction is not supported; expected delete
+            log.cleanup.policy=archive | Invalid log.cleanup.policy=archive: expected delete, compact or compact,delete
             authorizer.class.name=X | there are no authorizer plugins
             min.insync.replica=2 | did you mean min.insync.replicas?
             NUM_PARTITIONS=2 | did you mean num.partitions?

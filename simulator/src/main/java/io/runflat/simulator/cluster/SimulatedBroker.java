@@ -6,10 +6,12 @@ import io.runflat.common.PartitionId;
 import io.runflat.controller.client.BrokerIdentity;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.groups.model.GroupConfig;
+import io.runflat.kafka.record.BatchFilter;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.server.node.BrokerEnvironment;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.server.node.BrokerNodeConfig;
@@ -34,6 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /** A machine with disks that runs the production {@link BrokerNode} and its Kafka front end. Each start draws a new shard count. */
 public final class SimulatedBroker extends SimulatedMachine {
+    /** Holds about ten keys, so that passes fill it. */
+    private static final int KEY_MAP_BYTES = 512;
+
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedBroker.class);
     private static final int MAX_DOWNTIME_MS = 2_000;
     private static final int MAX_DRAIN_PASS_COUNT = 100;
@@ -229,6 +234,7 @@ public final class SimulatedBroker extends SimulatedMachine {
         BrokerEnvironment environment = new BrokerEnvironment(
                 createLoop("control"),
                 shardLoops,
+                new CompactionWorker(createLoop("compaction"), new BatchFilter(), KEY_MAP_BYTES, getNodeId()),
                 disks.stream().map(disk -> attachDisk(process, disk)).toList(),
                 transport,
                 scheduler.createRandom(),

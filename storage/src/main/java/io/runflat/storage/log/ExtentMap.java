@@ -31,6 +31,7 @@ final class ExtentMap {
     private final NavigableMap<Long, Extent> holesByEndOffset = new TreeMap<>();
 
     private long heldBytes;
+    private long compactedEndOffset;
 
     /** Null after a restart: beyond its checkpointed end, the last file and its index may hold obsolete data. */
     private @Nullable Segment appendableSegment;
@@ -52,6 +53,11 @@ final class ExtentMap {
 
     List<Segment> listSegments() {
         return listSegments(extentsByEndOffset.values());
+    }
+
+    /** No extent at or above this offset is compacted. */
+    long getCompactedEndOffset() {
+        return compactedEndOffset;
     }
 
     long getHeldBytes() {
@@ -173,6 +179,7 @@ final class ExtentMap {
     /** The caller deletes what a running flush writes. */
     List<Segment> removeAll() {
         flushTarget = null;
+        compactedEndOffset = 0;
         appendableSegment = null;
         return removeBelow(Long.MAX_VALUE);
     }
@@ -209,6 +216,9 @@ final class ExtentMap {
             extentsByEndOffset.put(extent.endOffset(), extent);
             if (extent.isHeld()) {
                 heldBytes += extent.getSizeBytes();
+                if (extent.segment().compaction().isCompacted()) {
+                    compactedEndOffset = Math.max(compactedEndOffset, extent.endOffset());
+                }
             } else {
                 holesByEndOffset.put(extent.endOffset(), extent);
             }

@@ -84,6 +84,13 @@ public final class LogState {
         return firstBatchOffset;
     }
 
+    /** Returns null if the tail lacks {@code offset}, or has records there that compaction has removed. */
+    @Nullable
+    Chunk findTailChunk(long offset) {
+        Extent extent = offset < extents.getCompactedEndOffset() ? extents.findExtent(offset) : null;
+        return extent != null && extent.segment().compaction().isCompacted() ? null : tail.findChunk(offset);
+    }
+
     long getSizeBytes() {
         return extents.getHeldBytes() + tail.getFlushableBytes() + tail.getUncommittedBytes();
     }

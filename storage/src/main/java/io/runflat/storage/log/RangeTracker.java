@@ -3,6 +3,7 @@ package io.runflat.storage.log;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.AbsentRange;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.OffsetRange;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the ranges of one log and publishes their replacements. Owned by the shard's event loop. */
 final class RangeTracker implements LogRanges {
@@ -30,6 +32,7 @@ final class RangeTracker implements LogRanges {
     private final DamageTracker damage;
     private final ColdLogReader coldReader;
     private final RangeReader reader;
+    private final PurgeGuard purgeGuard;
 
     /** The first absent offset before each replacement that is not yet durable, in WAL order. */
     private final Queue<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
@@ -40,6 +43,7 @@ final class RangeTracker implements LogRanges {
         this.damage = damage;
         this.coldReader = coldReader;
         this.reader = new RangeReader(log, damage);
+        this.purgeGuard = new PurgeGuard(state);
     }
 
     @Override
@@ -106,7 +110,22 @@ final class RangeTracker implements LogRanges {
     @Override
     public RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass) {
         return new ReplacementWriter(
-                log, damage, new OffsetRange(startOffset, endOffset), workClass, this::publishReplacement);
+                log, damage, purgeGuard, new OffsetRange(startOffset, endOffset), workClass, this::publishReplacement);
+    }
+
+    @Override
+    public long getCompactedEndOffset() {
+        return state.extents.getCompactedEndOffset();
+    }
+
+    @Override
+    public boolean admitRange(OffsetRange range, CompactionState compaction) {
+        return purgeGuard.admitRange(range, compaction);
+    }
+
+    @Override
+    public @Nullable OffsetRange findStaleRange(long offset) {
+        return purgeGuard.findStaleRange(offset);
     }
 
     private long findFirstAbsentOffset() {

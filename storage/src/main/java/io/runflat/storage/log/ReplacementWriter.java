@@ -4,6 +4,7 @@ import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeWriter;
@@ -39,6 +40,7 @@ final class ReplacementWriter implements RangeWriter {
 
     private final JournaledLog log;
     private final DamageTracker damage;
+    private final PurgeGuard purgeGuard;
     private final WorkClass workClass;
     private final DirectoryServices services;
     private final EventLoop loop;
@@ -53,9 +55,15 @@ final class ReplacementWriter implements RangeWriter {
     private boolean published;
 
     ReplacementWriter(
-            JournaledLog log, DamageTracker damage, OffsetRange range, WorkClass workClass, Publisher publisher) {
+            JournaledLog log,
+            DamageTracker damage,
+            PurgeGuard purgeGuard,
+            OffsetRange range,
+            WorkClass workClass,
+            Publisher publisher) {
         this.log = log;
         this.damage = damage;
+        this.purgeGuard = purgeGuard;
         this.workClass = workClass;
         this.services = log.shard.services;
         this.loop = log.shard.loop;
@@ -101,7 +109,10 @@ final class ReplacementWriter implements RangeWriter {
         Extent successor = state.extents.findExtent(written.endOffset());
         boolean isEmpty = written.endOffset() == written.baseOffset();
         runFileOperation(0, writer -> isEmpty ? null : writer.syncReplacement(written, successor), replacement -> {
-            if (replacement != null && isWritable()) {
+            if (replacement != null
+                    && isWritable()
+                    && purgeGuard.admitRange(
+                            new OffsetRange(written.baseOffset(), written.endOffset()), written.compaction())) {
                 published = true;
                 publisher.publishReplacement(replacement, () -> callback.accept(true));
             } else if (!aborted) {
@@ -126,8 +137,9 @@ final class ReplacementWriter implements RangeWriter {
     private WriteTimes findReplacedTimes() {
         return state.extents.listExtents(segment.baseOffset(), segment.endOffset()).stream()
                 .filter(Extent::isHeld)
-                .map(extent -> extent.segment().getTimes())
-                .reduce(WriteTimes::mergeWith)
+                .map(extent -> extent.segment().writeTimeMs())
+                .max(Long::compare)
+                .map(timeMs -> new WriteTimes(timeMs, CompactionState.NOT_COMPACTED))
                 .orElse(WriteTimes.UNKNOWN);
     }
 

@@ -36,7 +36,7 @@ final class TimestampSearch {
     void findBatch(long timestampMs, long fromOffset) {
         long offset = Math.max(fromOffset, state.getStartOffset());
         while (offset < tail.getCommittedOffset() && !log.isClosed()) {
-            Chunk chunk = tail.findChunk(offset);
+            Chunk chunk = state.findTailChunk(offset);
             if (chunk != null) {
                 BatchLookup found = searchChunk(chunk, timestampMs, offset);
                 if (found != null) {

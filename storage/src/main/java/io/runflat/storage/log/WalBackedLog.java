@@ -255,7 +255,7 @@ final class WalBackedLog implements PartitionLog {
         long nextOffset = offset;
         int readBytes = 0;
         while (nextOffset < endOffset) {
-            Chunk tailChunk = state.tail.findChunk(nextOffset);
+            Chunk tailChunk = state.findTailChunk(nextOffset);
             Chunk chunk = tailChunk != null ? tailChunk : coldReader.findChunk(nextOffset);
             if (chunk == null) {
                 return readBytes > 0 ? ReadStatus.OK : coldReader.startRead(nextOffset);

@@ -70,7 +70,7 @@ public record Extent(Segment segment, long startOffset, long endOffset, IndexEnt
         return segment.writeTimeMs() <= timeMs
                 ? this
                 : new Extent(
-                        segment.withTimes(new WriteTimes(timeMs, segment.compactionTimeMs())),
+                        segment.withTimes(new WriteTimes(timeMs, segment.compaction())),
                         startOffset,
                         endOffset,
                         firstEntry);

@@ -5,6 +5,7 @@ import static io.runflat.common.Checks.checkFormat;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WriteTimes;
@@ -22,7 +23,6 @@ import java.util.OptionalLong;
  * @param batchBytes the size of the batches, including the referenced ones and before compression
  * @param createdMs the local wall-clock time of the first write, which only decides when the next segment starts
  * @param writeTimeMs an upper bound, by the {@link ClusterClock}, of the time at which the last batch was committed
- * @param compactionTimeMs see {@link WriteTimes}
  * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
  * @param sharedBytes the size of the batches in shared files, each rounded up to a block
  */
@@ -38,7 +38,7 @@ public record Segment(
         int indexIntervalBytes,
         long createdMs,
         long writeTimeMs,
-        long compactionTimeMs,
+        CompactionState compaction,
         int firstSharedIndex,
         long sharedBytes) {
     static final int HEADER_SIZE = 16;
@@ -70,7 +70,7 @@ public record Segment(
                 1,
                 0,
                 ClusterClock.UNKNOWN_TIME_MS,
-                WriteTimes.NOT_COMPACTED,
+                CompactionState.NOT_COMPACTED,
                 0,
                 0);
     }
@@ -88,7 +88,7 @@ public record Segment(
                 input.readInt(),
                 input.readLong(),
                 input.readLong(),
-                formatVersion == FormatVersion.FIRST ? WriteTimes.NOT_COMPACTED : input.readLong(),
+                formatVersion == FormatVersion.FIRST ? CompactionState.NOT_COMPACTED : CompactionState.readFrom(input),
                 input.readInt(),
                 input.readLong());
         checkFormat(
@@ -108,11 +108,9 @@ public record Segment(
                 .writeLong(endPosition)
                 .writeLong(batchBytes);
         output.writeLong(maxTimestampMs).writeInt(maxBatchBytes).writeInt(indexIntervalBytes);
-        output.writeLong(createdMs)
-                .writeLong(writeTimeMs)
-                .writeLong(compactionTimeMs)
-                .writeInt(firstSharedIndex)
-                .writeLong(sharedBytes);
+        output.writeLong(createdMs).writeLong(writeTimeMs);
+        compaction.writeTo(output);
+        output.writeInt(firstSharedIndex).writeLong(sharedBytes);
     }
 
     public boolean canReference(int sharedFileIndex, StorageConfig.Sharing config) {
@@ -135,7 +133,7 @@ public record Segment(
     }
 
     public WriteTimes getTimes() {
-        return new WriteTimes(writeTimeMs, compactionTimeMs);
+        return new WriteTimes(writeTimeMs, compaction);
     }
 
     public Segment withTimes(WriteTimes times) {
@@ -151,7 +149,7 @@ public record Segment(
                 indexIntervalBytes,
                 createdMs,
                 times.writeTimeMs(),
-                times.compactionTimeMs(),
+                times.compaction(),
                 firstSharedIndex,
                 sharedBytes);
     }

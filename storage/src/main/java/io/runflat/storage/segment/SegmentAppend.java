@@ -118,7 +118,7 @@ final class SegmentAppend {
                 segment.indexIntervalBytes(),
                 segment.createdMs(),
                 ClusterClock.UNKNOWN_TIME_MS,
-                segment.compactionTimeMs(),
+                segment.compaction(),
                 firstSharedIndex,
                 sharedBytes);
     }

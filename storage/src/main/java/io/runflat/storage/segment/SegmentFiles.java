@@ -6,7 +6,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
-import io.runflat.storage.WriteTimes;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -89,7 +89,7 @@ public final class SegmentFiles {
                 intervalBytes,
                 nowMs,
                 ClusterClock.UNKNOWN_TIME_MS,
-                WriteTimes.NOT_COMPACTED,
+                CompactionState.NOT_COMPACTED,
                 0,
                 0);
     }

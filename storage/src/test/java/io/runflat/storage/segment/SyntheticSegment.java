@@ -3,6 +3,7 @@ package io.runflat.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
+import io.runflat.storage.CompactionState;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
@@ -40,7 +41,7 @@ public final class SyntheticSegment {
                 intervalBytes,
                 0,
                 0,
-                0,
+                CompactionState.NOT_COMPACTED,
                 0,
                 0);
         createSparseFile(SegmentFiles.getDataPath(context, segment), Blocks.alignUp(segment.endPosition()));

@@ -1,0 +1,100 @@
+package io.runflat.replication.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.RecordBatches;
+
+/** The record processing of one pass: it maps the keys, and then filters the batches. Confined to the compaction thread. */
+final class BatchCompactor {
+    /**
+     * Batches that span the same offsets as their input.
+     *
+     * @param hasTombstones whether any tombstone remains
+     * @param hasNewTombstones whether one of them was not applied before this pass
+     */
+    record Output(ByteBuf batches, boolean hasTombstones, boolean hasNewTombstones) {}
+
+    private final RecordFilter filter;
+    private final KeyMap keys;
+    private final long mapStartOffset;
+    private final long purgeOffset;
+    private long mapEndOffset;
+    private boolean hasTombstones;
+    private boolean hasNewTombstones;
+
+    /** The log is clean up to {@code mapStartOffset}, and the tombstones below {@code purgeOffset} are removed. */
+    BatchCompactor(RecordFilter filter, KeyMap keys, long mapStartOffset, long purgeOffset) {
+        this.filter = filter;
+        this.keys = keys;
+        this.mapStartOffset = mapStartOffset;
+        this.mapEndOffset = mapStartOffset;
+        this.purgeOffset = purgeOffset;
+    }
+
+    /** Returns the end of the mapped offsets, which is before the end of {@code batches} once the map is full. */
+    long mapKeys(ByteBuf batches) {
+        for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSize(batches, index)) {
+            if (!filter.visitRecords(batches, index, this::mapRecord)) {
+                CodeProbes.recordHit("compaction.key_map_full");
+                break;
+            }
+            mapEndOffset = RecordBatches.getEndOffset(batches, index);
+        }
+        return mapEndOffset;
+    }
+
+    /** Replaces each run of emptied batches of one leader epoch with a gap batch. */
+    Output filterBatches(ByteBuf batches) {
+        hasTombstones = false;
+        hasNewTombstones = false;
+        ByteBuf output = Unpooled.buffer(batches.writerIndex());
+        int gapIndex = -1;
+        for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSize(batches, index)) {
+            ByteBuf filtered = filter.filterBatch(batches, index, this::retainsRecord);
+            if (filtered.isReadable()) {
+                output.writeBytes(filtered);
+                gapIndex = -1;
+                continue;
+            }
+            int leaderEpoch = RecordBatches.getLeaderEpoch(batches, index);
+            long baseOffset = RecordBatches.getBaseOffset(batches, index);
+            long endOffset = RecordBatches.getEndOffset(batches, index);
+            if (gapIndex >= 0
+                    && RecordBatches.getLeaderEpoch(output, gapIndex) == leaderEpoch
+                    && endOffset - RecordBatches.getBaseOffset(output, gapIndex) <= Integer.MAX_VALUE) {
+                baseOffset = RecordBatches.getBaseOffset(output, gapIndex);
+                output.writerIndex(gapIndex);
+            }
+            gapIndex = output.writerIndex();
+            RecordBatches.writeEmptyBatch(output, leaderEpoch, baseOffset, (int) (endOffset - baseOffset));
+        }
+        return new Output(output, hasTombstones, hasNewTombstones);
+    }
+
+    private boolean mapRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone) {
+        mapEndOffset = Math.max(mapEndOffset, offset);
+        return offset < mapStartOffset
+                || keyLength == RecordFilter.NO_KEY
+                || keys.putOffset(bytes, keyIndex, keyLength, offset);
+    }
+
+    /** A record without a key is from before the topic was compacted. Nothing supersedes it. */
+    private boolean retainsRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone) {
+        if (keyLength == RecordFilter.NO_KEY) {
+            return true;
+        }
+        if (keys.findOffset(bytes, keyIndex, keyLength) > offset) {
+            return false;
+        }
+        if (isTombstone && offset < purgeOffset) {
+            CodeProbes.recordHit("compaction.tombstone_purged");
+            return false;
+        }
+        if (isTombstone) {
+            hasTombstones = true;
+            hasNewTombstones |= offset >= mapStartOffset;
+        }
+        return true;
+    }
+}

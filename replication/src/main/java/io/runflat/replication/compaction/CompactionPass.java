@@ -1,0 +1,213 @@
+package io.runflat.replication.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.ClusterClock;
+import io.runflat.common.CodeProbes;
+import io.runflat.common.EventLoop;
+import io.runflat.common.MalformedDataException;
+import io.runflat.common.ScheduledTask;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.HeldRange;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.RangeData;
+import io.runflat.storage.RangeEncoding;
+import io.runflat.storage.WorkClass;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one plan: it maps the dirty keys, and then replaces the ranges in offset order. Each replacement is valid by itself,
+ * so the pass may end at any step. Owned by the shard's event loop.
+ */
+final class CompactionPass {
+    private static final Logger LOG = LoggerFactory.getLogger(CompactionPass.class);
+
+    /** A stalled or failed directory must not hold the broker's compaction thread. */
+    private static final long STEP_TIMEOUT_MS = 60_000;
+
+    private final ReplicaState replica;
+    private final PartitionLog log;
+    private final EventLoop loop;
+    private final CompactionWorker worker;
+    private final ClusterClock clock;
+    private final CompactionPlan plan;
+    private final List<HeldRange> ranges;
+    private final BatchCompactor compactor;
+    private final Consumer<Boolean> callback;
+    private int rangeIndex;
+    private long mapEndOffset;
+    private @Nullable OutputSegment segment;
+    private @Nullable ScheduledTask stepTimeout;
+    private boolean finished;
+
+    /** {@code callback} receives whether the pass was completed. */
+    CompactionPass(
+            ReplicaState replica,
+            CompactionWorker worker,
+            ClusterClock clock,
+            CompactionPlan plan,
+            Consumer<Boolean> callback) {
+        this.replica = replica;
+        this.log = replica.getLog();
+        this.loop = replica.getShard().getLoop();
+        this.worker = worker;
+        this.clock = clock;
+        this.plan = plan;
+        this.ranges = plan.ranges();
+        this.compactor = worker.createCompactor(plan);
+        this.callback = callback;
+        this.mapEndOffset = plan.cleanOffset();
+    }
+
+    /** Starts the pass, and continues its first phase. */
+    void mapKeys() {
+        if (mapEndOffset >= plan.dirtyEndOffset()) {
+            startRewriting();
+            return;
+        }
+        while (ranges.get(rangeIndex).range().endOffset() <= mapEndOffset) {
+            rangeIndex++;
+        }
+        processChunk(mapEndOffset, compactor::mapKeys, (chunk, endOffset) -> {
+            mapEndOffset = endOffset;
+            if (endOffset < chunk.endOffset()) {
+                startRewriting();
+            } else {
+                mapKeys();
+            }
+        });
+    }
+
+    private void startRewriting() {
+        rangeIndex = 0;
+        startRange();
+    }
+
+    private void startRange() {
+        OutputSegment current = segment;
+        if (current != null
+                && (rangeIndex == ranges.size()
+                        || !needsRewriting(ranges.get(rangeIndex))
+                        || !current.canMerge(ranges.get(rangeIndex), clock.estimateWriteTimeMs()))) {
+            commitSegment(current);
+            return;
+        }
+        while (rangeIndex < ranges.size() && !needsRewriting(ranges.get(rangeIndex))) {
+            rangeIndex++;
+        }
+        if (rangeIndex == ranges.size()) {
+            finishPass(true);
+        } else {
+            rewriteChunk(ranges.get(rangeIndex).range().startOffset());
+        }
+    }
+
+    private boolean needsRewriting(HeldRange held) {
+        return held.range().endOffset() > log.getStartOffset()
+                && (held.times().compaction().getCleanOffset(held.range().startOffset()) < mapEndOffset
+                        || plan.purgesRange(held));
+    }
+
+    private void rewriteChunk(long offset) {
+        HeldRange input = ranges.get(rangeIndex);
+        processChunk(offset, compactor::filterBatches, (chunk, output) -> {
+            OutputSegment target = segment != null
+                    ? segment
+                    : new OutputSegment(
+                            log.getRanges().createWriter(chunk.startOffset(), Long.MAX_VALUE, WorkClass.COMPACTION),
+                            plan,
+                            replica.getTopic().config());
+            segment = target;
+            target.addOutput(input, output);
+            worker.writtenBytes.add(output.batches().readableBytes());
+            target.writer.appendData(output.batches(), () -> {
+                if (target.writer.getEndOffset() != chunk.endOffset()) {
+                    finishPass(false);
+                } else if (chunk.endOffset() < input.range().endOffset()) {
+                    rewriteChunk(chunk.endOffset());
+                } else {
+                    rangeIndex++;
+                    startRange();
+                }
+            });
+        });
+    }
+
+    private void commitSegment(OutputSegment current) {
+        restartTimeout();
+        current.writer.commitRange(current.createTimes(mapEndOffset, clock.estimateWriteTimeMs()), isReplaced -> {
+            segment = null;
+            if (isReplaced && !finished) {
+                CodeProbes.recordHit("compaction.segment_replaced");
+                startRange();
+            } else {
+                finishPass(false);
+            }
+        });
+    }
+
+    /** Reads from the current range, runs {@code operation} on the compaction thread, and continues with its result. */
+    private <T> void processChunk(long offset, Function<ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult) {
+        HeldRange input = ranges.get(rangeIndex);
+        restartTimeout();
+        log.getRanges()
+                .readRange(offset, input.range().endOffset(), RangeEncoding.BATCHES, WorkClass.COMPACTION, data -> {
+                    // A repair may have replaced the range with a copy that has other records than the plan assumes.
+                    if (finished
+                            || !(data instanceof RangeData.Records records)
+                            || !records.times()
+                                    .compaction()
+                                    .equals(input.times().compaction())
+                            || !replica.getTopic().config().isCompacted()) {
+                        finishPass(false);
+                        return;
+                    }
+                    ByteBuf batches = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(records.data()));
+                    worker.readBytes.add(batches.readableBytes());
+                    worker.loop.execute(() -> {
+                        try {
+                            T result = operation.apply(batches);
+                            loop.execute(() -> {
+                                if (!finished) {
+                                    onResult.accept(records.range(), result);
+                                }
+                            });
+                        } catch (MalformedDataException e) {
+                            LOG.error("Cannot compact {} of partition {}", records.range(), log.getPartitionId(), e);
+                            loop.execute(() -> finishPass(false));
+                        }
+                    });
+                });
+    }
+
+    private void restartTimeout() {
+        cancelTimeout();
+        stepTimeout = loop.scheduleMs(STEP_TIMEOUT_MS, () -> finishPass(false));
+    }
+
+    private void cancelTimeout() {
+        if (stepTimeout != null) {
+            stepTimeout.cancel();
+        }
+    }
+
+    private void finishPass(boolean isCompleted) {
+        if (!finished) {
+            finished = true;
+            cancelTimeout();
+            if (segment != null) {
+                segment.writer.abortRange();
+            }
+            (isCompleted ? worker.passCount : worker.abortedPassCount).increment();
+            callback.accept(isCompleted);
+        }
+    }
+}

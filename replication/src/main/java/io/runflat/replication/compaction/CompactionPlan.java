@@ -1,0 +1,23 @@
+package io.runflat.replication.compaction;
+
+import io.runflat.storage.HeldRange;
+import java.util.List;
+
+/**
+ * The work of one pass.
+ *
+ * @param ranges consecutive
+ * @param cleanOffset all ranges are clean up to this offset
+ * @param dirtyEndOffset the keys from {@code cleanOffset} to here are applied, as far as they fit into the map
+ * @param purgeOffset the tombstones below it are removed; at most {@code cleanOffset}
+ */
+record CompactionPlan(List<HeldRange> ranges, long cleanOffset, long dirtyEndOffset, long purgeOffset) {
+    /** Returns whether the pass may remove a tombstone from {@code held}. */
+    boolean purgesRange(HeldRange held) {
+        return held.times().compaction().hasTombstones()
+                && Math.max(
+                                held.range().startOffset(),
+                                held.times().compaction().purgeOffset())
+                        < Math.min(purgeOffset, held.range().endOffset());
+    }
+}

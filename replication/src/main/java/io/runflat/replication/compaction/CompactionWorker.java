@@ -1,0 +1,61 @@
+package io.runflat.replication.compaction;
+
+import io.runflat.common.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+
+/** A broker's compaction thread. The shards take turns, so one key map exists at a time. Thread-safe. */
+public final class CompactionWorker {
+    /** Totals since the process started. */
+    public record Statistics(long passCount, long abortedPassCount, long readBytes, long writtenBytes) {}
+
+    final EventLoop loop;
+    final LongAdder passCount = new LongAdder();
+    final LongAdder abortedPassCount = new LongAdder();
+    final LongAdder readBytes = new LongAdder();
+    final LongAdder writtenBytes = new LongAdder();
+    private final RecordFilter filter;
+    private final int keyMapBytes;
+    private final SplittableRandom random;
+
+    /** The first has the turn. Owned by {@link #loop}. */
+    private final Queue<Runnable> turns = new ArrayDeque<>();
+
+    public CompactionWorker(EventLoop loop, RecordFilter filter, int keyMapBytes, long seed) {
+        this.loop = loop;
+        this.filter = filter;
+        this.keyMapBytes = keyMapBytes;
+        this.random = new SplittableRandom(seed);
+    }
+
+    public Statistics getStatistics() {
+        return new Statistics(passCount.sum(), abortedPassCount.sum(), readBytes.sum(), writtenBytes.sum());
+    }
+
+    /** {@code onGranted} runs on {@code shardLoop}, and must lead to one call of {@link #endTurn}. */
+    void requestTurn(EventLoop shardLoop, Runnable onGranted) {
+        loop.execute(() -> {
+            turns.add(() -> shardLoop.execute(onGranted));
+            if (turns.size() == 1) {
+                turns.element().run();
+            }
+        });
+    }
+
+    void endTurn() {
+        loop.execute(() -> {
+            turns.remove();
+            if (!turns.isEmpty()) {
+                turns.element().run();
+            }
+        });
+    }
+
+    /** Requires the turn. */
+    BatchCompactor createCompactor(CompactionPlan plan) {
+        return new BatchCompactor(
+                filter, new KeyMap(keyMapBytes, random.nextLong()), plan.cleanOffset(), plan.purgeOffset());
+    }
+}

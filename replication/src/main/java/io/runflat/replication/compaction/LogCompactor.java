@@ -1,0 +1,108 @@
+package io.runflat.replication.compaction;
+
+import io.runflat.common.ClusterClock;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.protocol.ExpiryRequest;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.transport.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The compaction of one replica. It removes a tombstone only once that has expired on every replica. Owned by the shard's event loop. */
+final class LogCompactor {
+    private static final long MIN_BACKOFF_MS = 1_000;
+    private static final long MAX_BACKOFF_MS = 30_000;
+
+    final ReplicaState replica;
+    private final ShardContext shard;
+    private final ClusterClock clock;
+    private final Transport transport;
+
+    /** The lowest expired offset that the replicas have reported. */
+    private long purgeOffset;
+
+    /** The highest expired offset of a peer. */
+    private long requestedOffset;
+
+    /** A forced election may reuse offsets, and so voids both. */
+    private int forcedElectionEpoch;
+
+    private long nextQueryMs;
+    private long queryBackoffMs = MIN_BACKOFF_MS;
+    private long nextPassMs;
+    private long passBackoffMs = MIN_BACKOFF_MS;
+
+    LogCompactor(ReplicaState replica, ClusterClock clock, Transport transport) {
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.clock = clock;
+        this.transport = transport;
+        this.forcedElectionEpoch = replica.getInfo().forcedElectionEpoch();
+    }
+
+    long answerRequest(ExpiryRequest request) {
+        requestedOffset = Math.max(requestedOffset, request.expiredOffset());
+        return new CompactionPlanner(replica, clock).findExpiredOffset();
+    }
+
+    /** Returns the pass that is due, or null. Also queries the peers if tombstones wait for them. */
+    @Nullable
+    CompactionPlan planPass() {
+        if (shard.getTimeMs() < nextPassMs) {
+            return null;
+        }
+        if (forcedElectionEpoch != replica.getInfo().forcedElectionEpoch()) {
+            forcedElectionEpoch = replica.getInfo().forcedElectionEpoch();
+            purgeOffset = 0;
+            requestedOffset = 0;
+        }
+        CompactionPlanner planner = new CompactionPlanner(replica, clock);
+        if (shard.getTimeMs() >= nextQueryMs && planner.planPurge(Long.MAX_VALUE) != null) {
+            queryPeers(planner.findExpiredOffset());
+        }
+        CompactionPlan plan = planner.planCleaning(purgeOffset, requestedOffset);
+        return plan != null ? plan : planner.planPurge(purgeOffset);
+    }
+
+    void recordPass(boolean isCompleted) {
+        nextPassMs = isCompleted ? 0 : shard.getTimeMs() + passBackoffMs;
+        passBackoffMs = isCompleted ? MIN_BACKOFF_MS : Math.min(2 * passBackoffMs, MAX_BACKOFF_MS);
+    }
+
+    private void queryPeers(long expiredOffset) {
+        List<BrokerInfo> peers = new ArrayList<>();
+        for (int brokerId : replica.getInfo().replicas()) {
+            BrokerInfo peer = shard.findBroker(brokerId);
+            if (peer == null || peer.fenced()) {
+                return;
+            }
+            if (brokerId != shard.getBrokerId()) {
+                peers.add(peer);
+            }
+        }
+        if (peers.isEmpty()) {
+            purgeOffset = expiredOffset;
+            return;
+        }
+        nextQueryMs = Long.MAX_VALUE;
+        List<Long> offsets = new ArrayList<>();
+        for (BrokerInfo peer : peers) {
+            ExpiryRequest request = new ExpiryRequest(replica.getId(), expiredOffset);
+            var _ = new ExpiryQuery(transport, shard.getLoop(), peer, request, offset -> {
+                offsets.add(offset);
+                if (offsets.size() == peers.size()) {
+                    completeQuery(Math.min(expiredOffset, Collections.min(offsets)));
+                }
+            });
+        }
+    }
+
+    private void completeQuery(long offset) {
+        queryBackoffMs = offset > purgeOffset ? MIN_BACKOFF_MS : Math.min(2 * queryBackoffMs, MAX_BACKOFF_MS);
+        nextQueryMs = shard.getTimeMs() + queryBackoffMs;
+        purgeOffset = offset;
+    }
+}

@@ -1,0 +1,82 @@
+package io.runflat.replication.compaction;
+
+import io.runflat.metadata.CleanupPolicy;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.CompactionState;
+import io.runflat.storage.HeldRange;
+import io.runflat.storage.RangeWriter;
+import io.runflat.storage.WriteTimes;
+
+/** One file that a pass is writing, and the state that it derives from its input ranges. */
+final class OutputSegment {
+    /** A merged segment takes the latest times of its inputs. Inputs must share one of this many intervals per retention time. */
+    private static final int INTERVALS_PER_RETENTION = 4;
+
+    final RangeWriter writer;
+    private final CompactionPlan plan;
+    private final TopicConfig config;
+    private final CleanupPolicy policy;
+    private long sizeBytes;
+    private long writeTimeMs;
+    private long cleanOffset = Long.MAX_VALUE;
+    private long purgeOffset;
+    private long tombstoneTimeMs = CompactionState.NO_TOMBSTONES;
+    private boolean hasNewTombstones;
+
+    OutputSegment(RangeWriter writer, CompactionPlan plan, TopicConfig config) {
+        this.writer = writer;
+        this.plan = plan;
+        this.config = config;
+        this.policy = config.getCleanupPolicy();
+    }
+
+    /** {@code output} is filtered from {@code input}. */
+    void addOutput(HeldRange input, BatchCompactor.Output output) {
+        CompactionState state = input.times().compaction();
+        sizeBytes += output.batches().readableBytes();
+        writeTimeMs = Math.max(writeTimeMs, input.times().writeTimeMs());
+        cleanOffset = Math.min(cleanOffset, state.cleanOffset());
+        purgeOffset = Math.max(purgeOffset, state.purgeOffset());
+        if (plan.purgesRange(input)) {
+            purgeOffset = Math.max(purgeOffset, plan.purgeOffset());
+        }
+        if (output.hasTombstones()) {
+            tombstoneTimeMs = Math.max(tombstoneTimeMs, state.tombstoneTimeMs());
+        }
+        hasNewTombstones |= output.hasNewTombstones();
+    }
+
+    /** Returns whether {@code next} fits, and would postpone no expiration by more than one interval. */
+    boolean canMerge(HeldRange next, long nowMs) {
+        CompactionState state = next.times().compaction();
+        long nextTimeMs = next.range().endOffset() > plan.cleanOffset()
+                ? nowMs
+                : next.range().endOffset() > plan.purgeOffset()
+                        ? state.tombstoneTimeMs()
+                        : CompactionState.NO_TOMBSTONES;
+        long timeMs = getTombstoneTimeMs(nowMs);
+        return sizeBytes + next.sizeBytes() <= config.segmentBytes()
+                && (timeMs == CompactionState.NO_TOMBSTONES
+                        || nextTimeMs == CompactionState.NO_TOMBSTONES
+                        || isSameInterval(timeMs, nextTimeMs, policy.deleteRetentionMs()))
+                && (!policy.deletes()
+                        || config.retentionMs() < 0
+                        || isSameInterval(writeTimeMs, next.times().writeTimeMs(), config.retentionMs()));
+    }
+
+    /** The pass has applied the keys below {@code mapEndOffset}. */
+    WriteTimes createTimes(long mapEndOffset, long nowMs) {
+        return new WriteTimes(
+                writeTimeMs,
+                new CompactionState(Math.max(cleanOffset, mapEndOffset), purgeOffset, getTombstoneTimeMs(nowMs)));
+    }
+
+    private long getTombstoneTimeMs(long nowMs) {
+        return hasNewTombstones ? Math.max(tombstoneTimeMs, nowMs) : tombstoneTimeMs;
+    }
+
+    private static boolean isSameInterval(long firstMs, long secondMs, long retentionMs) {
+        long intervalMs = Math.max(1, retentionMs / INTERVALS_PER_RETENTION);
+        return firstMs / intervalMs == secondMs / intervalMs;
+    }
+}

@@ -1,0 +1,113 @@
+package io.runflat.replication.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.ClusterClock;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.common.SlicedWork;
+import io.runflat.replication.protocol.ExpiryRequest;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import io.runflat.transport.Transport;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/** Finds the replicas of one shard that need a pass, and runs one pass at a time, in that order. Owned by the shard's event loop. */
+public final class ShardCompactor {
+    private static final long CHECK_INTERVAL_MS = 1_000;
+    private static final int SLICE_LOG_COUNT = 32;
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final CompactionWorker worker;
+    private final ClusterClock clock;
+    private final SlicedWork checks;
+    private final Map<PartitionId, LogCompactor> logs = new LinkedHashMap<>();
+    private final SequencedSet<PartitionId> dueIds = new LinkedHashSet<>();
+    private boolean turnRequested;
+
+    public ShardCompactor(
+            int shardIndex, EventLoop loop, Transport transport, CompactionWorker worker, ClusterClock clock) {
+        this.loop = loop;
+        this.transport = transport;
+        this.worker = worker;
+        this.clock = clock;
+        this.checks = new SlicedWork(loop, SLICE_LOG_COUNT, () -> {});
+        transport.registerService(ExpiryRequest.getServiceName(shardIndex), loop, this::acceptConnection);
+        loop.schedulePeriodic(CHECK_INTERVAL_MS, this::checkLogs);
+    }
+
+    /** Called when a replica is opened, and when its topic changes. */
+    public void updateReplica(ReplicaState replica) {
+        if (replica.getTopic().config().isCompacted()) {
+            logs.computeIfAbsent(replica.getId(), _ -> new LogCompactor(replica, clock, transport));
+        } else {
+            logs.remove(replica.getId());
+        }
+    }
+
+    public void removeReplica(PartitionId partitionId) {
+        logs.remove(partitionId);
+    }
+
+    private void checkLogs() {
+        if (checks.isIdle() && !logs.isEmpty()) {
+            logs.keySet().forEach(partitionId -> checks.addStep(() -> checkLog(partitionId)));
+            checks.startSteps();
+        }
+    }
+
+    private void checkLog(PartitionId partitionId) {
+        LogCompactor log = logs.get(partitionId);
+        if (log != null && !dueIds.contains(partitionId) && log.planPass() != null) {
+            dueIds.add(partitionId);
+            requestTurn();
+        }
+    }
+
+    private void requestTurn() {
+        if (!turnRequested && !dueIds.isEmpty()) {
+            turnRequested = true;
+            worker.requestTurn(loop, this::startPass);
+        }
+    }
+
+    private void startPass() {
+        LogCompactor log = logs.get(dueIds.getFirst());
+        CompactionPlan plan = log == null ? null : log.planPass();
+        if (log == null || plan == null) {
+            endTurn();
+            return;
+        }
+        new CompactionPass(log.replica, worker, clock, plan, isCompleted -> {
+                    log.recordPass(isCompleted);
+                    endTurn();
+                })
+                .mapKeys();
+    }
+
+    private void endTurn() {
+        dueIds.removeFirst();
+        turnRequested = false;
+        worker.endTurn();
+        requestTurn();
+    }
+
+    private ConnectionListener acceptConnection(Connection connection) {
+        return new ConnectionListener() {
+            @Override
+            public void onMessage(ByteBuf message) {
+                ExpiryRequest request = ExpiryRequest.readFrom(message);
+                LogCompactor log = logs.get(request.partitionId());
+                long expiredOffset = log == null ? 0 : log.answerRequest(request);
+                connection.send(connection.allocateMessage(Long.BYTES).writeLong(expiredOffset));
+            }
+
+            @Override
+            public void onClosed(CloseCause cause) {}
+        };
+    }
+}

@@ -1,0 +1,5 @@
+/** Log compaction. Each replica compacts its own log; see docs/compaction.md. */
+@NullMarked
+package io.runflat.replication.compaction;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,202 @@
+package io.runflat.replication;
+
+import static io.runflat.replication.TestRecordFilter.TOMBSTONE;
+import static io.runflat.replication.TestRecordFilter.encodeRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.RecordBatches;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.CompactionState;
+import io.runflat.storage.OffsetRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CompactionTest {
+    private static final int KEY_COUNT = 10;
+    private static final int DELETED_KEY = 100;
+    private static final long OLD_VALUE = encodeRecord(DELETED_KEY, 1);
+    private static final long DELETION = encodeRecord(DELETED_KEY, TOMBSTONE);
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker first = cluster.getBroker(1);
+    private final TestBroker second = cluster.getBroker(2);
+    private final TestBroker third = cluster.getBroker(3);
+    private final Map<String, String> settings = new HashMap<>(Map.of(
+            "cleanup.policy", "compact",
+            "segment.bytes", "4096",
+            "segment.ms", "500",
+            "min.cleanable.dirty.ratio", "0",
+            "delete.retention.ms", "2000"));
+
+    @Test
+    void keepsTheLastRecordOfEachKeyDespiteRetention() {
+        configureTopic("retention.ms", "1");
+        cluster.commitValues(OLD_VALUE);
+        commitRounds(5);
+        cluster.scheduler.runForMs(10_000);
+
+        for (TestBroker broker : List.of(first, second, third)) {
+            assertThat(readRecords(broker))
+                    .startsWith(OLD_VALUE)
+                    .hasSize(1 + KEY_COUNT)
+                    .endsWith(encodeRecord(9, 4));
+        }
+    }
+
+    @Test
+    void compactAndDeleteAlsoAppliesRetention() {
+        settings.put("retention.ms", "15000");
+        configureTopic("cleanup.policy", "compact,delete");
+        commitRounds(5);
+        cluster.scheduler.runForMs(10_000);
+        assertThat(readRecords(first)).hasSize(KEY_COUNT);
+
+        cluster.scheduler.runForMs(10_000);
+        assertThat(readRecords(first)).isEmpty();
+    }
+
+    @Test
+    void waitsForTheMinimumLag() {
+        configureTopic("min.compaction.lag.ms", "20000");
+        commitRounds(5);
+        cluster.scheduler.runForMs(19_000);
+        assertThat(readRecords(first)).hasSize(5 * KEY_COUNT);
+
+        cluster.scheduler.runForMs(6_000);
+        assertThat(readRecords(first)).hasSize(KEY_COUNT);
+    }
+
+    @Test
+    void waitsForTheDirtyRatioUntilTheMaximumLag() {
+        configureTopic("min.cleanable.dirty.ratio", "0.5");
+        commitRounds(1);
+        cluster.scheduler.runForMs(10_000);
+        cluster.commitValues(encodeRecord(0, 1));
+        cluster.scheduler.runForMs(10_000);
+        assertThat(readRecords(first)).hasSize(KEY_COUNT + 1);
+
+        configureTopic("max.compaction.lag.ms", "10000");
+        cluster.scheduler.runForMs(3_000);
+        assertThat(readRecords(first)).hasSize(KEY_COUNT);
+    }
+
+    @Test
+    void keepsATombstoneForItsRetentionTimeAndAsTheLastRecord() {
+        configureTopic("delete.retention.ms", "20000");
+        cluster.commitValues(OLD_VALUE, DELETION, encodeRecord(0, TOMBSTONE));
+        cluster.scheduler.runForMs(20_000);
+        assertThat(readRecords(first)).containsExactly(DELETION, encodeRecord(0, TOMBSTONE));
+
+        cluster.scheduler.runForMs(15_000);
+        assertThat(readRecords(first)).containsExactly(encodeRecord(0, TOMBSTONE));
+    }
+
+    @Test
+    void keepsATombstoneUntilAnAbsentReplicaHasAppliedIt() {
+        deleteKeyWithoutThird();
+        assertThat(readRecords(first)).contains(DELETION).doesNotContain(OLD_VALUE);
+
+        third.start();
+        cluster.publishImage();
+        cluster.scheduler.runForMs(60_000);
+        for (TestBroker broker : List.of(first, second, third)) {
+            assertThat(readRecords(broker)).hasSize(KEY_COUNT).doesNotContain(DELETION, OLD_VALUE);
+        }
+    }
+
+    @Test
+    void replicaThatReturnsAfterThePurgeReplacesItsStaleRanges() {
+        purgeTombstoneWithoutThird();
+        cluster.replicas = List.of(1, 2, 3);
+        third.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+
+        assertThat(readRecords(third)).isEqualTo(readRecords(first));
+    }
+
+    @Test
+    void refusesAnUncompactedCopyBeforeAPurgedRange() {
+        purgeTombstoneWithoutThird();
+
+        assertThat(first.getLog().getRanges().admitRange(new OffsetRange(0, 1), CompactionState.NOT_COMPACTED))
+                .isFalse();
+    }
+
+    @Test
+    void recognizesTheRetryOfARemovedBatchAfterAnElection() {
+        configureTopic("message.timestamp.type", "LogAppendTime");
+        third.crash();
+        cluster.commitIsr(1, 2);
+        cluster.waitForResult(first.append(encodeRecord(0, 7), 42, 0, 0));
+        commitRounds(2);
+        cluster.scheduler.runForMs(10_000);
+        third.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+        cluster.electLeader(3, List.of(1, 2, 3));
+
+        TestBroker.AppendResult retry = cluster.waitForResult(third.append(encodeRecord(0, 7), 42, 0, 0));
+        assertThat(retry.error).isEqualTo(PartitionError.NONE);
+        assertThat(retry.baseOffset).isZero();
+    }
+
+    private void deleteKeyWithoutThird() {
+        configureTopic("cleanup.policy", "compact");
+        cluster.commitValues(OLD_VALUE);
+        commitRounds(3);
+        cluster.scheduler.runForMs(10_000);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        cluster.commitValues(DELETION);
+        commitRounds(3);
+        cluster.scheduler.runForMs(20_000);
+    }
+
+    private void purgeTombstoneWithoutThird() {
+        deleteKeyWithoutThird();
+        cluster.replicas = List.of(1, 2);
+        cluster.publishImage(1, 2);
+        cluster.scheduler.runForMs(40_000);
+        assertThat(readRecords(first)).doesNotContain(DELETION, OLD_VALUE);
+    }
+
+    private void configureTopic(String settingName, String value) {
+        settings.put(settingName, value);
+        cluster.topicConfig = TopicConfig.create(settings, Map.of());
+        cluster.publishImage();
+    }
+
+    private void commitRounds(int roundCount) {
+        cluster.commitValues(IntStream.range(0, roundCount * KEY_COUNT)
+                .mapToLong(index -> encodeRecord(index % KEY_COUNT, index / KEY_COUNT))
+                .toArray());
+    }
+
+    private List<Long> readRecords(TestBroker broker) {
+        List<Long> records = new ArrayList<>();
+        long[] nextOffset = {broker.getPartition().getLogStartOffset()};
+        long deadlineMs = cluster.scheduler.getNowMs() + 10_000;
+        while (nextOffset[0] < broker.getPartition().getHighWatermark()) {
+            assertThat(cluster.scheduler.getNowMs()).isLessThan(deadlineMs);
+            broker.getPartition().read(nextOffset[0], 1 << 20, true, (source, startIndex, length, endOffset) -> {
+                for (int index = startIndex;
+                        index < startIndex + length;
+                        index += RecordBatches.getSize(source, index)) {
+                    if (!RecordBatches.isGap(source, index)) {
+                        records.add(source.getLong(index + RecordBatches.HEADER_SIZE));
+                    }
+                }
+                nextOffset[0] = endOffset;
+            });
+            cluster.scheduler.runForMs(1);
+        }
+        return records;
+    }
+}
