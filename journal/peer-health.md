@@ -23,6 +23,7 @@ that admitted a degraded disk only when needed became one rule for all condition
 | On a machine with a load average of 117: 40 ms against 19 ms, while all had peaks of 190 ms | The margin is at least half of the others' peaks |
 | With a round trip of 600 ms everywhere, empty buckets gave a median of 0 (simulated) | An empty bucket repeats the last mean |
 | A virtual machine with peaks of 57 and 67 ms and no injected fault | The margin for peaks rose from 40 to 60 ms |
+| Three and six brokers that shared two overloaded cores with their clients: 19 demotions in 90 s, each of whichever broker was slowest | No demotion while half of the brokers wait for a CPU. A scheduling delay counts only if the peers see it too |
 
 ## Slow demotions, and what changed
 

@@ -20,6 +20,7 @@ final class ClusterHealth {
     /** Above this usual delay the cluster is overloaded, and its outliers are random. */
     private static final int OVERLOAD_DELAY_MS = 100;
 
+    private static final int STARVATION_DELAY_MS = 25;
     private static final int BUSY_LOOP_PERCENT = 50;
     private static final int SATURATED_LOOP_PERCENT = 85;
 
@@ -79,23 +80,36 @@ final class ClusterHealth {
         if (usualPercent >= SATURATED_LOOP_PERCENT) {
             return null;
         }
-        Delay usualSchedulingDelay =
-                computeMedian(others.stream().map(HealthReport::schedulingDelay).toList());
-        if (isOutlier(brokerId, report.schedulingDelay(), usualSchedulingDelay)) {
-            return createOutlier(brokerId, Impairment.SLOW_PROCESS, report.schedulingDelay(), usualSchedulingDelay);
+        if (!hasComparableLinks(brokerId)) {
+            Delay usual = computeMedian(
+                    others.stream().map(HealthReport::schedulingDelay).toList());
+            return isOutlier(brokerId, report.schedulingDelay(), usual)
+                    ? createOutlier(brokerId, Impairment.SLOW_PROCESS, report.schedulingDelay(), usual)
+                    : null;
         }
         boolean isOverloaded = report.loopUsagePercent()
                 >= Math.clamp(usualPercent * 3L / 2, BUSY_LOOP_PERCENT, SATURATED_LOOP_PERCENT);
         return isOverloaded ? null : findLinkOutlier(brokerId, report.schedulingDelay());
     }
 
-    /** One slow link does not show which end is at fault. */
+    /** Returns whether half of the brokers, and at least two, wait for a CPU. Which of them is slowest is then random. */
+    boolean isStarved() {
+        long starvedCount = reports.values().stream()
+                .map(HealthReport::schedulingDelay)
+                .filter(delay -> Math.max(delay.sustainedMs(), delay.recurringMs()) >= STARVATION_DELAY_MS)
+                .count();
+        return starvedCount >= Math.max(2, Math.ceilDiv(reports.size(), 2));
+    }
+
+    /** One slow link does not show which end is at fault, and the comparison needs a link between two other brokers. */
+    private boolean hasComparableLinks(int brokerId) {
+        int linkCount = linkDelaysByBroker.getOrDefault(brokerId, Map.of()).size();
+        return linkCount >= 2 && linkCount < linkDelays.size();
+    }
+
     private @Nullable Outlier findLinkOutlier(int brokerId, Delay schedulingDelay) {
         Collection<Delay> ownDelays =
                 linkDelaysByBroker.getOrDefault(brokerId, Map.of()).values();
-        if (ownDelays.size() < 2 || ownDelays.size() == linkDelays.size()) {
-            return null;
-        }
         // In a large cluster, one broker's links hardly move the median of all.
         Delay usualDelay = ownDelays.size() * 10 < linkDelays.size()
                 ? usualLinkDelay

@@ -29,6 +29,9 @@ final class ImpairmentControl {
     /** A JVM that has just started is slow until its code is compiled. */
     private static final long WARM_UP_MS = 10_000;
 
+    /** Starvation comes and goes, so no broker counts as slow for this long after it. */
+    private static final long STARVATION_MEMORY_MS = 10_000;
+
     private static final int BROKERS_PER_SLOW_BROKER = 10;
 
     /** Allows for one of three racks. */
@@ -42,6 +45,7 @@ final class ImpairmentControl {
     private final IntFunction<BrokerSession> getSession;
     private final Writer writer;
     private long elapsedMs;
+    private long remainingStarvationMs;
 
     ImpairmentControl(MetadataState state, IntFunction<BrokerSession> getSession, Writer writer) {
         this.state = state;
@@ -62,11 +66,15 @@ final class ImpairmentControl {
         for (BrokerInfo broker : brokers) {
             updateHistory(broker, health, connectivity);
         }
+        remainingStarvationMs =
+                health.isStarved() ? STARVATION_MEMORY_MS : Math.max(0, remainingStarvationMs - elapsedMs);
         elapsedMs = 0;
         if (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)) {
             demoteUnreachableBroker(brokers, connectivity);
         }
-        demoteSlowBroker(brokers, health);
+        if (remainingStarvationMs == 0) {
+            demoteSlowBroker(brokers, health);
+        }
     }
 
     private SortedMap<Integer, HealthReport> collectReports(Predicate<BrokerSession> isIncluded) {

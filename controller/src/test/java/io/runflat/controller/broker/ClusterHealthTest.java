@@ -27,9 +27,17 @@ class ClusterHealthTest {
     }
 
     @Test
-    void starvedMachinesHaveNoOutlier() {
-        assertThat(createHealth(new Delay(52, 311, 311), new Delay(24, 267, 267), FAST, 10, 10, 20)
-                        .findOutlier(1))
+    void clusterIsStarvedOnlyIfSeveralBrokersWaitForACpu() {
+        assertThat(createHealth(new Delay(81, 35, 200), new Delay(3, 35, 60), FAST, 10, 10, 20)
+                        .isStarved())
+                .isTrue();
+        assertThat(createHealth(new Delay(81, 200, 200), FAST, SLOW, 10, 10, 20).isStarved())
+                .isFalse();
+    }
+
+    @Test
+    void schedulingDelayThatNoPeerSeesDoesNotCount() {
+        assertThat(createHealth(new Delay(4, 92, 92), FAST, FAST, 10, 10, 20).findOutlier(1))
                 .isNull();
     }
 

@@ -39,6 +39,7 @@ final class JoinProcessor {
         } else if (!isCompatible(request)) {
             callback.accept(JoinResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL, memberId));
         } else if (known == null && deferJoin(request)) {
+            // After any other retriable error, the client would send its next join without checking the connection.
             callback.accept(JoinResult.createFailure(GroupError.NOT_COORDINATOR, memberId));
         } else if (memberId.isEmpty() && instanceId != null) {
             rebalancer.getPendingIds().removeId(getPendingId(instanceId));
