@@ -1,16 +1,15 @@
 package io.runflat.common;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that stay enabled in production. A failed {@code checkState} is a violated invariant, never bad input. */
 public final class Checks {
     private Checks() {}
 
-    /** For decoded input: a failure is a {@link MalformedDataException}. Appends {@code values} to {@code message}. */
-    public static void checkFormat(boolean condition, String message, Object... values) {
+    /** For decoded input: a failure is a {@link MalformedDataException}. */
+    public static void checkFormat(boolean condition, String format, Object... values) {
         if (!condition) {
-            throw new MalformedDataException(message + ": " + Arrays.toString(values));
+            throw new MalformedDataException(format.formatted(values));
         }
     }
 
@@ -21,16 +20,16 @@ public final class Checks {
     }
 
     /** Does not allocate while {@code condition} holds. */
-    public static void checkState(boolean condition, String message, long first, long second) {
+    public static void checkState(boolean condition, String format, long first, long second) {
         if (!condition) {
-            throw new IllegalStateException(message + ": [" + first + ", " + second + "]");
+            throw new IllegalStateException(format.formatted(first, second));
         }
     }
 
-    /** Appends {@code values} to {@code message} in order. */
-    public static void checkState(boolean condition, String message, @Nullable Object... values) {
+    /** {@code format} names each value, as in {@code "Log already exists: partitionId=%s"}. */
+    public static void checkState(boolean condition, String format, @Nullable Object... values) {
         if (!condition) {
-            throw new IllegalStateException(message + ": " + Arrays.toString(values));
+            throw new IllegalStateException(format.formatted(values));
         }
     }
 }

@@ -17,11 +17,14 @@ public record LostRange(OffsetRange range, long maxTimestampMs, byte[] sequences
     private static final int HEADER_SIZE = 3 * Long.BYTES + Integer.BYTES;
 
     public static LostRange readFrom(ByteBuf input) {
-        checkFormat(input.isReadable(HEADER_SIZE), "Lost range is truncated; readable bytes", input.readableBytes());
+        checkFormat(input.isReadable(HEADER_SIZE), "Lost range is truncated: readableBytes=%s", input.readableBytes());
         OffsetRange range = new OffsetRange(input.readLong(), input.readLong());
         long maxTimestampMs = input.readLong();
         int length = input.readInt();
-        checkFormat(length >= 0 && input.isReadable(length), "Lost range has an invalid sequence length", length);
+        checkFormat(
+                length >= 0 && input.isReadable(length),
+                "Lost range has an invalid sequence length: length=%s",
+                length);
         return new LostRange(range, maxTimestampMs, ByteBufUtil.getBytes(input.readSlice(length)));
     }
 

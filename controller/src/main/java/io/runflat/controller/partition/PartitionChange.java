@@ -224,8 +224,13 @@ public final class PartitionChange {
     }
 
     PartitionInfo buildPartition() {
-        checkState(replicas.containsAll(isr), "ISR is not a subset of the replicas", isr, replicas);
-        checkState(leader == NO_BROKER || isr.contains(leader), "Leader is not in the ISR", leader, isr);
+        checkState(
+                replicas.containsAll(isr), "ISR is not a subset of the replicas: isr=%s, replicas=%s", isr, replicas);
+        checkState(
+                leader == NO_BROKER || isr.contains(leader),
+                "Leader is not in the ISR: leader=%s, isr=%s",
+                leader,
+                isr);
         return createPartition(previous.partitionEpoch() + 1);
     }
 

@@ -163,7 +163,11 @@ final class MetadataStateMachine extends BaseStateMachine {
 
     private void checkNextIndex(long index) {
         long appliedIndex = getLastAppliedTermIndex().getIndex();
-        Checks.checkState(index == appliedIndex + 1, "The index must follow the applied index", index, appliedIndex);
+        Checks.checkState(
+                index == appliedIndex + 1,
+                "The index must follow the applied index: index=%s, appliedIndex=%s",
+                index,
+                appliedIndex);
     }
 
     private void loadSnapshot() throws IOException {

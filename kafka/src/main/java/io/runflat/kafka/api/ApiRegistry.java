@@ -51,10 +51,14 @@ public final class ApiRegistry {
             Class<Q> requestType,
             AccessRule<Q> rule,
             ApiHandler<Q> handler) {
-        checkState(requestType.isInstance(key.messageType.newRequest()), "wrong requestType", key, requestType);
+        checkState(
+                requestType.isInstance(key.messageType.newRequest()),
+                "wrong requestType: key=%s, requestType=%s",
+                key,
+                requestType);
         checkState(
                 minVersion >= key.oldestVersion() && maxVersion <= key.latestVersion(),
-                "the codec does not cover minVersion to maxVersion",
+                "the codec does not cover minVersion to maxVersion: key=%s, minVersion=%s, maxVersion=%s",
                 key,
                 minVersion,
                 maxVersion);
@@ -70,7 +74,7 @@ public final class ApiRegistry {
                 guardedHandler.handleRequest(requestType.cast(request), context);
             }
         });
-        checkState(apis.putIfAbsent(key, api) == null, "API registered twice", key);
+        checkState(apis.putIfAbsent(key, api) == null, "API registered twice: key=%s", key);
     }
 
     public @Nullable Api findApi(short apiKey) {

@@ -76,14 +76,14 @@ final class InboundStream {
     }
 
     void onSkip(long absentBytes) {
-        checkFormat(absentBytes >= 0, "Skip has a negative absentBytes", absentBytes);
+        checkFormat(absentBytes >= 0, "Skip has a negative absentBytes: absentBytes=%s", absentBytes);
         skippedBytes = absentBytes;
     }
 
     void onSnapshot(LogSnapshot snapshot) {
         checkFormat(
                 snapshot.start().epoch() <= subscription.leaderEpoch(),
-                "Snapshot starts after the leader epoch",
+                "Snapshot starts after the leader epoch: start=%s, leaderEpoch=%s",
                 snapshot.start(),
                 subscription.leaderEpoch());
         if (skippedBytes == NO_SKIP) {

@@ -255,7 +255,7 @@ public final class Leader implements OutboundStream.Listener {
         if (highWatermark > log.getCommittedOffset()) {
             Checks.checkState(
                     highWatermark <= log.getEndOffset(),
-                    "High watermark passes the log end",
+                    "High watermark passes the log end: highWatermark=%s, endOffset=%s",
                     highWatermark,
                     log.getEndOffset());
             replica.advanceHighWatermark(highWatermark);

@@ -46,7 +46,7 @@ public record RepairRequest(PartitionId partitionId, long offset, long endOffset
     private static Purpose readPurpose(ByteBuf message) {
         Fields.requireBytes(message, Byte.BYTES);
         int ordinal = message.readUnsignedByte();
-        checkFormat(ordinal < Purpose.values().length, "Repair request has an unknown purpose", ordinal);
+        checkFormat(ordinal < Purpose.values().length, "Repair request has an unknown purpose: ordinal=%s", ordinal);
         return Purpose.values()[ordinal];
     }
 

@@ -31,7 +31,7 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
         long offset = protocolVersion == 1 ? request.offset() : Fields.readLong(message);
         checkFormat(
                 request.offset() <= offset && offset <= Math.max(request.offset(), request.anchorOffset()),
-                "Repair response offset does not match the request",
+                "Repair response offset does not match the request: offset=%s, request=%s",
                 offset,
                 request);
         if (!message.isReadable()) {
@@ -54,7 +54,7 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
                 0 <= range.startOffset()
                         && range.startOffset() < range.endOffset()
                         && range.endOffset() <= heldEndOffset,
-                "Repair response has an invalid range and held end offset",
+                "Repair response has an invalid range and held end offset: range=%s, heldEndOffset=%s",
                 range,
                 heldEndOffset);
         return new RepairResponse(
@@ -87,7 +87,7 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
                 index += RecordBatches.getSize(message, index)) {
             checkFormat(
                     RecordBatches.isValid(message, index, message.writerIndex()),
-                    "Repair response has an invalid batch at index",
+                    "Repair response has an invalid batch: index=%s",
                     index);
             endOffset = RecordBatches.getEndOffset(message, index);
         }

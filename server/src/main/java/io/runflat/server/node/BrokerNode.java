@@ -72,7 +72,11 @@ public final class BrokerNode {
     public static CompletableFuture<BrokerNode> open(BrokerNodeConfig config, BrokerEnvironment environment) {
         int shardCount = config.identity().shardCount();
         int loopCount = environment.shardLoops().size();
-        Checks.checkState(shardCount == loopCount, "shardCount differs from the loop count", shardCount, loopCount);
+        Checks.checkState(
+                shardCount == loopCount,
+                "shardCount differs from the loop count: shardCount=%s, loopCount=%s",
+                shardCount,
+                loopCount);
         SplittableRandom random = new SplittableRandom(environment.random().nextLong());
         return DirectoryOpener.openDirectories(environment, random.split())
                 .thenApplyAsync(

@@ -30,7 +30,7 @@ public record CheckpointSummary(
                 cursor.position() >= 0
                         && cursor.position() <= cursor.file().sizeBytes()
                         && cursor.position() % BLOCK_SIZE == 0,
-                "WAL cursor is not at a block of its file",
+                "WAL cursor is not at a block of its file: cursor=%s",
                 cursor);
         return new CheckpointSummary(
                 cursor, sharedFiles, input.readLong(), input.readLong(), input.readLong(), input.readLong());

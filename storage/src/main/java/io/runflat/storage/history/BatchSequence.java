@@ -28,7 +28,7 @@ public record BatchSequence(long baseOffset, long producerId, short producerEpoc
     public static List<BatchSequence> decodeSequences(LostRange lost) {
         checkFormat(
                 lost.sequences().length % SIZE == 0,
-                "Invalid size of a lost range's sequences",
+                "Invalid size of a lost range's sequences: sizeBytes=%s",
                 lost.sequences().length);
         ByteBuf input = Unpooled.wrappedBuffer(lost.sequences());
         List<BatchSequence> sequences = new ArrayList<>();
@@ -39,7 +39,7 @@ public record BatchSequence(long baseOffset, long producerId, short producerEpoc
                     input.readLong(), input.readLong(), input.readShort(), input.readInt(), input.readInt());
             checkFormat(
                     sequence.baseOffset >= minOffset && sequence.baseOffset < endOffset && sequence.producerId >= 0,
-                    "Invalid sequence in a lost range",
+                    "Invalid sequence in a lost range: sequence=%s",
                     sequence);
             minOffset = sequence.baseOffset + 1;
             sequences.add(sequence);

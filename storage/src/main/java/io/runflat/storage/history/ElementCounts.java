@@ -12,7 +12,7 @@ final class ElementCounts {
         int count = input.isReadable(Integer.BYTES) ? input.readInt() : -1;
         checkFormat(
                 count >= 0 && count <= input.readableBytes() / elementBytes,
-                "Element count is missing or exceeds the remaining bytes",
+                "Element count is missing or exceeds the remaining bytes: count=%s, readableBytes=%s",
                 count,
                 input.readableBytes());
         return count;

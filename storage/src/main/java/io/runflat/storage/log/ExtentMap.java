@@ -147,7 +147,7 @@ final class ExtentMap {
         long endOffset = findLastEnd(Long.MAX_VALUE);
         checkState(
                 extent.startOffset() >= endOffset,
-                "Extent starts below the end of the last",
+                "Extent starts below the end of the last: startOffset=%s, endOffset=%s",
                 extent.startOffset(),
                 endOffset);
         putExtent(extent);

@@ -94,7 +94,11 @@ public final class LogReplayer {
         if (log == null || header.version() <= log.version) {
             return;
         }
-        checkState(header.version() == log.version + 1, "WAL entry skips a version", header.version(), log.version);
+        checkState(
+                header.version() == log.version + 1,
+                "WAL entry skips a version: entryVersion=%s, logVersion=%s",
+                header.version(),
+                log.version);
         log.version = header.version();
         log.advanceCommittedOffset(header.committedOffset());
         switch (header.type()) {

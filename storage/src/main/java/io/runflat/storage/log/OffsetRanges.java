@@ -92,7 +92,7 @@ final class OffsetRanges {
             OffsetRange range = new OffsetRange(input.readLong(), input.readLong());
             checkFormat(
                     previousEnd < range.startOffset() && range.startOffset() < range.endOffset(),
-                    "Damaged ranges are not ascending",
+                    "Damaged ranges are not ascending: previousEnd=%s, range=%s",
                     previousEnd,
                     range);
             putRange(range.startOffset(), range.endOffset());

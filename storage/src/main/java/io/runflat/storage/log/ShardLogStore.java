@@ -92,7 +92,7 @@ public final class ShardLogStore implements LogStore {
 
     @Override
     public PartitionLog createLog(PartitionId partitionId) {
-        checkState(!logs.containsKey(partitionId), "Log already exists", partitionId);
+        checkState(!logs.containsKey(partitionId), "Log already exists: partitionId=%s", partitionId);
         WalBackedLog log =
                 addLog(new LogState(partitionId, services.highestLogId().incrementAndGet(), memory));
         log.logCreation();

@@ -30,7 +30,7 @@ public record Extent(Segment segment, long startOffset, long endOffset, IndexEnt
                         && extent.firstEntry.offset() <= extent.startOffset
                         && extent.startOffset < extent.endOffset
                         && extent.endOffset <= segment.endOffset(),
-                "Extent is not within its segment",
+                "Extent is not within its segment: extent=%s",
                 extent);
         return extent;
     }

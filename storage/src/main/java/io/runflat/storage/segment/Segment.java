@@ -96,7 +96,7 @@ public record Segment(
                         && segment.endPosition >= 0
                         && segment.baseOffset >= 0
                         && segment.endOffset >= segment.baseOffset,
-                "Invalid segment",
+                "Invalid segment: segment=%s",
                 segment);
         return segment;
     }

@@ -65,7 +65,7 @@ public final class WalRecovery {
     public void loadSharedFiles(int firstIndex, int endIndex) throws IOException {
         checkFormat(
                 firstIndex >= 0 && endIndex >= 0 && endIndex - firstIndex <= MAX_SHARED_FILE_COUNT,
-                "Invalid index range of the shared WAL files",
+                "Invalid index range of the shared WAL files: firstIndex=%s, endIndex=%s",
                 firstIndex,
                 endIndex);
         sharedEndIndex = endIndex;
@@ -207,7 +207,7 @@ public final class WalRecovery {
         int entryBytes = payload.getInt();
         checkFormat(
                 entryBytes > 0 && entryBytes <= file.sizeBytes(),
-                "Invalid size of a compressed frame",
+                "Invalid size of a compressed frame: entryBytes=%s, file=%s",
                 entryBytes,
                 file);
         if (decompressed.capacity() < entryBytes) {
@@ -215,7 +215,7 @@ public final class WalRecovery {
                     Blocks.allocateBuffer((int) Blocks.alignUp(Math.max(entryBytes, 2L * decompressed.capacity())));
         }
         ByteBuffer entries = decompressed.slice(0, entryBytes);
-        checkFormat(BlockCompressor.decompressBlock(payload, entries), "Invalid compressed frame", file);
+        checkFormat(BlockCompressor.decompressBlock(payload, entries), "Invalid compressed frame: file=%s", file);
         return entries;
     }
 

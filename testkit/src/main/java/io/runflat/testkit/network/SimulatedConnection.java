@@ -58,7 +58,11 @@ final class SimulatedConnection implements Connection {
         checkOwningLoop();
         byte[] content = ByteBufUtil.getBytes(message);
         message.release();
-        Checks.checkState(content.length <= MAX_MESSAGE_SIZE, "Message too large", content.length, MAX_MESSAGE_SIZE);
+        Checks.checkState(
+                content.length <= MAX_MESSAGE_SIZE,
+                "Message too large: sizeBytes=%s, maxBytes=%s",
+                content.length,
+                MAX_MESSAGE_SIZE);
         if (!closed) {
             unprocessedBytes += content.length;
             writable &= unprocessedBytes <= network.getWritabilityLimit();

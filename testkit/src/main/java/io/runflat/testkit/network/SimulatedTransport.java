@@ -44,7 +44,7 @@ final class SimulatedTransport implements Transport {
     @Override
     public void registerService(String serviceName, EventLoop loop, Function<Connection, ConnectionListener> acceptor) {
         Service previous = services.put(serviceName, new Service(loop, acceptor));
-        Checks.checkState(previous == null, "Service is already registered", serviceName);
+        Checks.checkState(previous == null, "Service is already registered: serviceName=%s", serviceName);
     }
 
     SimulatedConnection createConnection(Endpoint remoteEndpoint, EventLoop loop) {

@@ -23,7 +23,7 @@ final class Frames {
         int headerIndex = message.readerIndex() - HEADER_SIZE;
         Checks.checkState(
                 headerIndex >= 0 && size <= Connection.MAX_MESSAGE_SIZE,
-                "Message is too large or not from allocateMessage (size, header index)",
+                "Message is too large or not from allocateMessage: size=%s, headerIndex=%s",
                 size,
                 headerIndex);
         return message.setInt(headerIndex, size)

@@ -73,7 +73,7 @@ public final class NettyTransport implements Transport {
     @Override
     public void registerService(String serviceName, EventLoop loop, Function<Connection, ConnectionListener> acceptor) {
         Service previous = services.putIfAbsent(serviceName, new Service((NettyEventLoop) loop, acceptor));
-        Checks.checkState(previous == null, "Service is already registered", serviceName);
+        Checks.checkState(previous == null, "Service is already registered: serviceName=%s", serviceName);
     }
 
     /** Initializes a channel of a listener that serves only the internal protocol. */
