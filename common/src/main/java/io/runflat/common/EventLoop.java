@@ -17,6 +17,9 @@ public interface EventLoop extends Executor {
 
     Clock getClock();
 
+    /** Adds the time since {@code startNanos} to the metrics of {@code stage}, if this loop has any. */
+    default void recordStage(RecordStage stage, long startNanos) {}
+
     default ScheduledTask scheduleMs(long delayMs, Runnable task) {
         return scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
     }

@@ -1,5 +1,6 @@
 package io.runflat.kafka.fetch;
 
+import io.runflat.common.RecordStage;
 import io.runflat.common.PartitionId;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
@@ -21,6 +22,8 @@ final class ShardReader {
     /** The most partitions that one task subscribes to, reads or releases. */
     private static final int SLICE_PARTITION_COUNT = 512;
 
+    private static final long NOT_NOTIFIED = Long.MIN_VALUE;
+
     private final Shard shard;
     private final Executor flow;
     private final AtomicReference<@Nullable FetchOperation> parkedOperation;
@@ -40,6 +43,7 @@ final class ShardReader {
     private int unreadCount;
     private final List<Subscription> skipped = new ArrayList<>();
 
+    private long readyTimeNanos = NOT_NOTIFIED;
     private boolean closed;
 
     ShardReader(Shard shard, Executor flow, AtomicReference<@Nullable FetchOperation> parkedOperation) {
@@ -84,6 +88,10 @@ final class ShardReader {
         appliedCount = 0;
         if (unreadCount == 0) {
             unreadCount = readyQueue.size();
+            if (readyTimeNanos != NOT_NOTIFIED) {
+                shard.getLoop().recordStage(RecordStage.FETCH_READ, readyTimeNanos);
+                readyTimeNanos = NOT_NOTIFIED;
+            }
         }
         for (int count = 0; unreadCount > 0 && !closed && operation.hasCapacity(); count++, unreadCount--) {
             if (count == SLICE_PARTITION_COUNT) {
@@ -158,6 +166,7 @@ final class ShardReader {
             }
             addToQueue();
             if (!ready) {
+                readyTimeNanos = shard.getLoop().getClock().getMonotonicNanos();
                 ready = true;
                 if (parkedOperation.get() != null) {
                     flow.execute(resumeTask);

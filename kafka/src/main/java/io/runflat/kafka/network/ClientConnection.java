@@ -58,6 +58,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private @Nullable ScheduledTask timeoutCheck;
 
+    private long lastReadNanos;
     private boolean started;
     private boolean memoryRetryScheduled;
     private boolean unmuteScheduled;
@@ -155,6 +156,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         recordActivity();
+        lastReadNanos = shard.getLoop().getClock().getMonotonicNanos();
         frames.addInput(input);
         if (frames.getQueuedBytes() >= MAX_QUEUED_INPUT_BYTES
                 || limits.getBudget(Pool.REQUESTS).isExhausted()) {
@@ -205,6 +207,10 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     String getListenerName() {
         return listenerName;
+    }
+
+    long getLastReadNanos() {
+        return lastReadNanos;
     }
 
     ResponseQueue getResponseQueue() {

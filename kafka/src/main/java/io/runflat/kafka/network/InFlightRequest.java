@@ -1,5 +1,6 @@
 package io.runflat.kafka.network;
 
+import io.runflat.common.RecordStage;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
@@ -43,6 +44,7 @@ public final class InFlightRequest implements RequestContext {
     private final RequestClass requestClass;
     private final boolean large;
     private final ApiKeys apiKey;
+    private final long readTimeNanos;
     private final long dispatchTimeNanos;
     private final RequestHeaderData header;
     private final ByteBuf frame;
@@ -53,6 +55,9 @@ public final class InFlightRequest implements RequestContext {
 
     /** The thread that is running a step of {@link #runOnWorker}. */
     private volatile @Nullable Thread workerThread;
+
+    /** Published by the write of {@link #outcome}. */
+    private long completionTimeNanos;
 
     private @Nullable Runnable writeListener;
     private @Nullable Runnable successorListener;
@@ -69,6 +74,7 @@ public final class InFlightRequest implements RequestContext {
         this.large = large;
         this.apiKey = decoded.api().key();
         this.dispatchTimeNanos = connection.getShard().getLoop().getClock().getMonotonicNanos();
+        this.readTimeNanos = connection.getLastReadNanos();
         this.header = decoded.header();
         this.frame = frame;
         this.frameSize = frame.readableBytes();
@@ -78,6 +84,11 @@ public final class InFlightRequest implements RequestContext {
 
     public ClientConnection getConnection() {
         return connection;
+    }
+
+    /** The time of the connection's last read before the dispatch. */
+    public long getReadTimeNanos() {
+        return readTimeNanos;
     }
 
     /** Returns a Produce request's frame, which is valid until {@link #releaseFrame}. */
@@ -368,6 +379,10 @@ public final class InFlightRequest implements RequestContext {
     /** The latency includes the wait behind earlier responses of the connection. */
     void recordLatency() {
         connection.getMetrics().recordRequest(apiKey, getLoop().getClock().getMonotonicNanos() - dispatchTimeNanos);
+        if (requestClass.carriesRecords()) {
+            RecordStage stage = apiKey == ApiKeys.FETCH ? RecordStage.FETCH_RESPONSE : RecordStage.PRODUCE_RESPONSE;
+            getLoop().recordStage(stage, completionTimeNanos);
+        }
     }
 
     void notifyWriteListener() {
@@ -381,6 +396,7 @@ public final class InFlightRequest implements RequestContext {
         heap.releaseBytes();
         ResponseQueue responses = connection.getResponseQueue();
         responses.addUnsentBytes(requestClass.getResponsePool(), result.sizeBytes());
+        completionTimeNanos = getLoop().getClock().getMonotonicNanos();
         outcome = result;
         responses.scheduleWrite();
     }

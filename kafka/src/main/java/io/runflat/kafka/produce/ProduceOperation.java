@@ -86,6 +86,10 @@ final class ProduceOperation {
         return timeoutMs;
     }
 
+    long getReadTimeNanos() {
+        return request.getReadTimeNanos();
+    }
+
     long getArrivalTimeMs() {
         return arrivalTimeMs;
     }

@@ -1,5 +1,6 @@
 package io.runflat.kafka.produce;
 
+import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
@@ -118,6 +119,7 @@ final class ShardAppend {
     boolean appendSlice() {
         if (appendedCount == 0) {
             appendTimeNanos = getNowNanos();
+            queue.getShard().getLoop().recordStage(RecordStage.APPEND, operation.getReadTimeNanos());
         }
         int endIndex = Math.min(batches.size(), appendedCount + SLICE_BATCH_COUNT);
         while (appendedCount < endIndex) {

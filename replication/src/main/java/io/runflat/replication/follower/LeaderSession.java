@@ -1,5 +1,6 @@
 package io.runflat.replication.follower;
 
+import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
@@ -48,6 +49,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     private int releasedBytes;
 
     private long echoTimeNanos = FollowerMessages.NO_ECHO;
+    private long echoedReceiveNanos;
     private long lastReceiveMs;
     private long lastUseMs;
 
@@ -94,6 +96,9 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         }
         ByteBuf message = connection.allocateMessage(
                 FollowerMessages.HEADER_SIZE + sendQueue.size() * FollowerMessages.REPORT_ENTRY_SIZE);
+        if (echoTimeNanos != FollowerMessages.NO_ECHO && target.kind() == SessionKind.LIVE) {
+            shard.getLoop().recordStage(RecordStage.REPORT, echoedReceiveNanos);
+        }
         FollowerMessages.writeHeader(message, echoTimeNanos, takeCredit());
         echoTimeNanos = FollowerMessages.NO_ECHO;
         while (!sendQueue.isEmpty()) {
@@ -156,6 +161,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     public void onHeader(long sendTimeNanos) {
         if (echoTimeNanos == FollowerMessages.NO_ECHO) {
             echoTimeNanos = sendTimeNanos;
+            echoedReceiveNanos = shard.getLoop().getClock().getMonotonicNanos();
         }
     }
 

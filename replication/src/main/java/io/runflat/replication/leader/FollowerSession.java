@@ -1,5 +1,6 @@
 package io.runflat.replication.leader;
 
+import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBuf;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.FollowerMessages;
@@ -85,6 +86,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
 
     private long expectedBytes;
     private long acknowledgmentDelayNanos;
+    private long firstEnqueueNanos;
     private long lastSendNanos;
     private long lastEchoedSendNanos;
     private long lastSendMs;
@@ -159,6 +161,9 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     }
 
     void enqueueStream(Stream stream) {
+        if (sendQueue.isEmpty()) {
+            firstEnqueueNanos = getNanos();
+        }
         sendQueue.add(stream);
         scheduleSend();
     }
@@ -189,6 +194,9 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
 
     private void sendQueued() {
         while (!closed && !sendQueue.isEmpty() && creditBytes > 0) {
+            if (kind == SessionKind.LIVE) {
+                shard.getLoop().recordStage(RecordStage.SEND, firstEnqueueNanos);
+            }
             long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
             ByteBuf message =
                     startMessage(Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + MAX_CHUNK_BYTES));
@@ -264,6 +272,9 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         releaseCredit();
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
+            if (kind == SessionKind.LIVE) {
+shard.getLoop().recordStage(RecordStage.ROUND_TRIP, echoedTimeNanos);
+}
             if (kind == SessionKind.LIVE && lastSubscription != null) {
                 shard.recordFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
             }

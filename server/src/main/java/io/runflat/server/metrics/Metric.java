@@ -52,6 +52,7 @@ enum Metric {
             "api"),
     COMMIT_DURATION_SECONDS(
             BROKER, HISTOGRAM, "Time from appending a request's batches on one shard until all are committed."),
+    STAGE_DURATION_SECONDS(BROKER, HISTOGRAM, "Time that records spend in each [stage](#latency-budget).", "stage"),
     PRODUCE_ERRORS_TOTAL(BROKER, COUNTER, "Batches that were answered with an error.", "error"),
     PRODUCED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of acknowledged batches."),
     FETCHED_BYTES_TOTAL(BROKER, COUNTER, "Bytes of batches in Fetch responses."),

@@ -1,5 +1,7 @@
 package io.runflat.server.metrics;
 
+import io.runflat.common.StageLatencies;
+import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.runflat.common.Clock;
@@ -65,6 +67,16 @@ public final class NodeMonitor {
         EventLoopMonitor monitor = EventLoopMonitor.start(name, loop);
         loopMonitors.add(monitor);
         collector.addSource(monitor);
+    }
+
+    public void addRecordStages(List<NettyEventLoop> shardLoops) {
+        StageLatencies latencies = new StageLatencies();
+        shardLoops.forEach(loop -> loop.setStageLatencies(latencies));
+        collector.addSource(scrape -> {
+            for (RecordStage stage : RecordStage.values()) {
+                scrape.addHistogram(Metric.STAGE_DURATION_SECONDS, latencies.getHistogram(stage), stage);
+            }
+        });
     }
 
     public void addAllocator(String poolName, ByteBufAllocator allocator) {

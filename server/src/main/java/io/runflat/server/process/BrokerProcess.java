@@ -1,5 +1,6 @@
 package io.runflat.server.process;
 
+import io.runflat.storage.StorageConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.Clock;
@@ -51,10 +52,12 @@ final class BrokerProcess extends NodeProcess {
     BrokerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
         super(config, fatalErrorHandler);
         nodeConfig = config.createBrokerNodeConfig();
+        StorageConfig.Memory memory = config.createStorageConfig(0).memory();
+        int directoryCount = config.getDirectories().size();
         logAllocator = PageAllocator.createAllocator(
-                config.createStorageConfig(0).memory().budgetBytes()
-                        / 16
-                        * config.getDirectories().size());
+                memory.budgetBytes() / 16 * directoryCount,
+                (memory.budgetBytes() - memory.getColdCacheBytes()) * directoryCount,
+                ThreadEventLoop.start("log-memory"));
         shardLoops = IntStream.range(0, nodeConfig.identity().shardCount())
                 .mapToObj(index -> startMonitoredLoop("shard-" + index))
                 .toList();
@@ -74,6 +77,7 @@ final class BrokerProcess extends NodeProcess {
         Components started = new Components(node, kafkaServer);
         monitor.ifPresent(metrics -> {
             metrics.addAllocator("log", logAllocator);
+            metrics.addRecordStages(shardLoops);
             metrics.addBroker(node, kafkaServer);
         });
         ConnectionCounter connections =

@@ -1,5 +1,6 @@
 package io.runflat.storage.file;
 
+import java.lang.invoke.VarHandle;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -19,7 +20,9 @@ public final class LinuxCalls {
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
     private static final int MADV_DONTNEED = 4;
+    private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_NOHUGEPAGE = 15;
+    private static final VarHandle INT_ELEMENT = JAVA_INT.varHandle();
     private static final MethodHandle MMAP = linkFunction(
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MADVISE =
@@ -36,15 +39,27 @@ public final class LinuxCalls {
     private LinuxCalls() {}
 
     /** Reserves addresses for the life of the process. A page takes memory from its first write. */
-    public static ByteBuffer mapRegion(int sizeBytes) {
+    public static MemorySegment mapRegion(long sizeBytes) {
         long address = (long)
-                callFunction(MMAP, 0L, (long) sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
+                callFunction(MMAP, 0L, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
         if (address == -1) {
             throw new OutOfMemoryError("mmap of " + sizeBytes + " bytes for log buffers failed");
         }
         // The kernel would fill released pages again to form a huge one.
-        callFunction(MADVISE, address, (long) sizeBytes, MADV_NOHUGEPAGE);
-        return MemorySegment.ofAddress(address).reinterpret(sizeBytes).asByteBuffer();
+        callFunction(MADVISE, address, sizeBytes, MADV_NOHUGEPAGE);
+        return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+    }
+
+    /**
+     * Faults in part of a region from {@link #mapRegion}, as huge pages where the kernel has them. Adding 0 atomically is a
+     * write that keeps whatever another thread stores meanwhile.
+     */
+    public static void populatePages(MemorySegment pages) {
+        callFunction(MADVISE, pages.address(), pages.byteSize(), MADV_HUGEPAGE);
+        for (long offset = 0; offset < pages.byteSize(); offset += PAGE_BYTES) {
+            var _ = (int) INT_ELEMENT.getAndAdd(pages, offset, 0);
+        }
+        callFunction(MADVISE, pages.address(), pages.byteSize(), MADV_NOHUGEPAGE);
     }
 
     /** Frees the memory of {@code pages}, a page-aligned part of a region, and keeps its addresses usable. */

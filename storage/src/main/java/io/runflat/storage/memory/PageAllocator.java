@@ -1,5 +1,6 @@
 package io.runflat.storage.memory;
 
+import java.util.concurrent.Executor;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -25,8 +26,6 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class PageAllocator extends AbstractByteBufAllocator
         implements ByteBufAllocatorMetricProvider, ByteBufAllocatorMetric {
-    private static final int REGION_BYTES = 256 << 20;
-
     private static final class FreeBlocks {
         final Deque<ByteBuffer> resident = new ArrayDeque<>();
         final Deque<ByteBuffer> released = new ArrayDeque<>();
@@ -34,19 +33,23 @@ public final class PageAllocator extends AbstractByteBufAllocator
 
     private final long maxSpareBytes;
     private final Int2ObjectHashMap<FreeBlocks> freeBlocksBySize = new Int2ObjectHashMap<>();
-    private ByteBuffer region = ByteBuffer.allocate(0);
+    private final AddressSpace addresses;
     private long liveBytes;
     private long spareBytes;
 
-    private PageAllocator(long maxSpareBytes) {
+    private PageAllocator(long maxSpareBytes, AddressSpace addresses) {
         super(true);
+        this.addresses = addresses;
         this.maxSpareBytes = maxSpareBytes;
     }
 
-    /** Returns Netty's pool, whose fragmentation has no bound, unless this is Linux with Netty's fast memory access. */
-    public static ByteBufAllocator createAllocator(long maxSpareBytes) {
+    /**
+     * Returns Netty's pool, whose fragmentation has no bound, unless this is Linux with Netty's fast memory access. While the
+     * buffers first grow, {@code populator} faults in up to {@code maxPopulatedBytes} ahead of them.
+     */
+    public static ByteBufAllocator createAllocator(long maxSpareBytes, long maxPopulatedBytes, Executor populator) {
         return System.getProperty("os.name").equals("Linux") && PlatformDependent.hasUnsafe()
-                ? new PageAllocator(maxSpareBytes)
+                ? new PageAllocator(maxSpareBytes, new AddressSpace(maxPopulatedBytes, populator))
                 : PooledByteBufAllocator.DEFAULT;
     }
 
@@ -94,15 +97,7 @@ public final class PageAllocator extends AbstractByteBufAllocator
             spareBytes -= sizeBytes;
             return free.resident.removeLast();
         }
-        if (!free.released.isEmpty()) {
-            return free.released.removeLast();
-        }
-        if (region.remaining() < sizeBytes) {
-            region = LinuxCalls.mapRegion(Math.max(sizeBytes, REGION_BYTES));
-        }
-        ByteBuffer block = region.slice(region.position(), sizeBytes);
-        region.position(region.position() + sizeBytes);
-        return block;
+        return free.released.isEmpty() ? addresses.takeBlock(sizeBytes) : free.released.removeLast();
     }
 
     /** Takes from the size with the most spare memory, so that the spare follows a change of the sizes in use. */

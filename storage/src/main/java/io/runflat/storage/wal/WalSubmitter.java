@@ -1,5 +1,6 @@
 package io.runflat.storage.wal;
 
+import io.runflat.common.RecordStage;
 import io.runflat.common.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -92,6 +93,7 @@ public final class WalSubmitter {
 
     /** Called on the WAL loop, once per commit. */
     void reportDurableEntries(int count) {
+        long handOffNanos = handOffs.element().timeNanos;
         for (int remainingCount = count; remainingCount > 0; ) {
             HandOff oldest = handOffs.element();
             int durableCount = Math.min(remainingCount, oldest.remainingCount);
@@ -101,7 +103,10 @@ public final class WalSubmitter {
                 handOffs.remove();
             }
         }
-        loop.execute(() -> completeEntries(count));
+        loop.execute(() -> {
+            loop.recordStage(RecordStage.WAL, handOffNanos);
+            completeEntries(count);
+        });
     }
 
     private void handOffEntries() {

@@ -22,7 +22,7 @@ class PageAllocatorTest {
     private static final int SPARE_BYTES = 2 << 20;
     private static final int PAGE_BYTES = LinuxCalls.PAGE_BYTES;
 
-    private final ByteBufAllocator allocator = PageAllocator.createAllocator(SPARE_BYTES);
+    private final ByteBufAllocator allocator = PageAllocator.createAllocator(SPARE_BYTES, LIVE_BYTES, Runnable::run);
 
     /** A few long-lived small buffers between the others are what makes a general pool grow. */
     @Test

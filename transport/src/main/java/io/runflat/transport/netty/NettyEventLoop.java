@@ -1,5 +1,8 @@
 package io.runflat.transport.netty;
 
+import org.jspecify.annotations.Nullable;
+import io.runflat.common.StageLatencies;
+import io.runflat.common.RecordStage;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -23,6 +26,7 @@ public final class NettyEventLoop extends ExecutorEventLoop {
     private static final long TASK_QUANTUM_MS = 1;
 
     private final IoEventLoop nettyLoop;
+    private volatile @Nullable StageLatencies stageLatencies;
 
     private NettyEventLoop(IoEventLoop nettyLoop, UncaughtExceptionHandler errorHandler) {
         super(nettyLoop, errorHandler);
@@ -47,6 +51,18 @@ public final class NettyEventLoop extends ExecutorEventLoop {
 
     public IoEventLoop getNettyLoop() {
         return nettyLoop;
+    }
+
+    public void setStageLatencies(StageLatencies latencies) {
+        stageLatencies = latencies;
+    }
+
+    @Override
+    public void recordStage(RecordStage stage, long startNanos) {
+        StageLatencies latencies = stageLatencies;
+        if (latencies != null) {
+            latencies.getHistogram(stage).recordNanos(getClock().getMonotonicNanos() - startNanos);
+        }
     }
 
     static SocketChannel createSocketChannel() {
