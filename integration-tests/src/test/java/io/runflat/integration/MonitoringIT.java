@@ -83,6 +83,9 @@ class MonitoringIT {
         waitUntilSum("runflat_partition_high_watermark", "topic=\"events\"", sum -> sum == 200);
         waitUntilSum("runflat_group_committed_offset", "group=\"billing \\\"eu\\\"\\n\"", sum -> sum == 40);
         waitUntilSum("runflat_commit_duration_seconds_count", "", sum -> sum > 0);
+        for (String stage : List.of("append", "send", "round_trip", "report", "wal", "produce_response")) {
+            waitUntilSum("runflat_stage_duration_seconds_sum", "stage=\"" + stage + "\"", sum -> sum > 0);
+        }
         waitUntilSum("runflat_request_duration_seconds_count", "api=\"Produce\"", sum -> sum > 0);
         waitUntilSum("runflat_produced_bytes_total", "", sum -> sum > 1_000);
         waitUntilSum("runflat_disk_operation_duration_seconds_count", "wal_write", sum -> sum > 0);

@@ -1,7 +1,7 @@
 package io.runflat.kafka.fetch;
 
-import io.runflat.common.RecordStage;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordStage;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package io.runflat.kafka.network;
 
-import io.runflat.common.RecordStage;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.RecordStage;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.network.ResponseEncoder.MeasuredBody;

@@ -1,9 +1,9 @@
 package io.runflat.kafka.produce;
 
-import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordStage;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordComparison;

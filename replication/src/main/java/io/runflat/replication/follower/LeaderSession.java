@@ -1,9 +1,9 @@
 package io.runflat.replication.follower;
 
-import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
+import io.runflat.common.RecordStage;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;

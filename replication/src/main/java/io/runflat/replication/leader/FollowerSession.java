@@ -1,7 +1,7 @@
 package io.runflat.replication.leader;
 
-import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordStage;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
@@ -273,8 +273,8 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
             if (kind == SessionKind.LIVE) {
-shard.getLoop().recordStage(RecordStage.ROUND_TRIP, echoedTimeNanos);
-}
+                shard.getLoop().recordStage(RecordStage.ROUND_TRIP, echoedTimeNanos);
+            }
             if (kind == SessionKind.LIVE && lastSubscription != null) {
                 shard.recordFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
             }

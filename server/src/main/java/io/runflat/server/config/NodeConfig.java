@@ -235,7 +235,9 @@ public final class NodeConfig {
         values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
         values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
         values.deriveDefault(Settings.GROUP_MEMORY_BYTES, queueBytes);
-        values.deriveDefault(Settings.SHARD_COUNT, Math.min(machine.coreCount(), MAX_DEFAULT_SHARD_COUNT));
+        // The disk threads and the kernel's network processing need the other half; see journal/latency-budget.md.
+        values.deriveDefault(
+                Settings.SHARD_COUNT, Math.min(Math.ceilDiv(machine.coreCount(), 2), MAX_DEFAULT_SHARD_COUNT));
         values.deriveDefault(
                 Settings.STORAGE_MEMORY_BYTES,
                 StorageConfig.createDefault(memoryBytesPerDirectory, 0).memory().budgetBytes());

@@ -111,7 +111,7 @@ final class Settings {
             BROKER,
             createIntRange(1, 256),
             null,
-            "The event loops that serve partitions and connections. Default: one per core, at most 8.");
+            "The event loops that serve partitions and connections. Default: one per two cores, at most 8.");
     static final Setting<Long> STORAGE_MEMORY_BYTES = define(
             "storage.memory.bytes",
             BROKER,

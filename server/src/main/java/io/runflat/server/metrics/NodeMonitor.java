@@ -1,12 +1,12 @@
 package io.runflat.server.metrics;
 
-import io.runflat.common.StageLatencies;
-import io.runflat.common.RecordStage;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.runflat.common.Clock;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
+import io.runflat.common.RecordStage;
+import io.runflat.common.StageLatencies;
 import io.runflat.common.file.FileSystem;
 import io.runflat.controller.Controller;
 import io.runflat.controller.log.MetadataLog;

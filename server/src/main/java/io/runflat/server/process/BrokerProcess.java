@@ -1,6 +1,5 @@
 package io.runflat.server.process;
 
-import io.runflat.storage.StorageConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.runflat.common.Clock;
@@ -16,6 +15,7 @@ import io.runflat.server.node.BrokerEnvironment;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.server.node.BrokerNodeConfig;
 import io.runflat.storage.IoLoops;
+import io.runflat.storage.StorageConfig;
 import io.runflat.storage.memory.PageAllocator;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.ThreadEventLoop;

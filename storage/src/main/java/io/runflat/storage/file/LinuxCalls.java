@@ -1,6 +1,5 @@
 package io.runflat.storage.file;
 
-import java.lang.invoke.VarHandle;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -11,6 +10,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
@@ -40,8 +40,8 @@ public final class LinuxCalls {
 
     /** Reserves addresses for the life of the process. A page takes memory from its first write. */
     public static MemorySegment mapRegion(long sizeBytes) {
-        long address = (long)
-                callFunction(MMAP, 0L, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
+        long address =
+                (long) callFunction(MMAP, 0L, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
         if (address == -1) {
             throw new OutOfMemoryError("mmap of " + sizeBytes + " bytes for log buffers failed");
         }

@@ -1,6 +1,5 @@
 package io.runflat.storage.memory;
 
-import java.util.concurrent.Executor;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.concurrent.Executor;
 import org.agrona.BitUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 

@@ -1,7 +1,7 @@
 package io.runflat.storage.wal;
 
-import io.runflat.common.RecordStage;
 import io.runflat.common.EventLoop;
+import io.runflat.common.RecordStage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

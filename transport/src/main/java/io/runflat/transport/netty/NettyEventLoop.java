@@ -1,8 +1,5 @@
 package io.runflat.transport.netty;
 
-import org.jspecify.annotations.Nullable;
-import io.runflat.common.StageLatencies;
-import io.runflat.common.RecordStage;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -15,7 +12,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.runflat.common.RecordStage;
+import io.runflat.common.StageLatencies;
 import java.lang.Thread.UncaughtExceptionHandler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop that also serves sockets. It uses epoll, whose timers have microsecond resolution, and elsewhere NIO,
