@@ -8,7 +8,7 @@ import java.util.Deque;
 /** Bounds the running fetches of one shard, and with them their memory. Each kind of fetch has its own queue, so none waits for a slower kind. */
 public final class RepairScheduler {
     private static final int MAX_RUNNING_REPAIRS = 2;
-    private static final int MAX_RUNNING_BACKFILLS = 2;
+    private static final int MAX_RUNNING_BACKFILLS = 4;
     private static final int MAX_RUNNING_READER_FETCHES = 2;
 
     /** Runs steps in submission order. */

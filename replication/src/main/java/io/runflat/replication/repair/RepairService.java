@@ -1,5 +1,6 @@
 package io.runflat.replication.repair;
 
+import io.runflat.common.CodeProbes;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
@@ -16,12 +17,34 @@ import io.runflat.transport.ConnectionListener;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the repair and backfill requests of one connection, whatever the role of the local replica. */
+/**
+ * Answers the repair and backfill requests of one connection, whatever the role of the local replica. While a response
+ * travels, it reads the data that the next request will ask for.
+ */
 public final class RepairService implements ConnectionListener {
+    /** The response to one request, which may not have arrived yet. */
+    private static final class PreparedResponse {
+        final RepairRequest request;
+
+        /** Null until the read has ended. */
+        @Nullable
+        ByteBuf message;
+
+        @Nullable
+        RepairRequest nextRequest;
+
+        int dataBytes;
+        boolean isRequested;
+
+        PreparedResponse(RepairRequest request) {
+            this.request = request;
+        }
+    }
+
     private final ShardContext shard;
     private final Connection connection;
     private final Function<PartitionId, @Nullable PartitionLog> logLookup;
-    private boolean responsePending;
+    private @Nullable PreparedResponse prepared;
     private boolean closed;
 
     public RepairService(
@@ -34,20 +57,30 @@ public final class RepairService implements ConnectionListener {
     @Override
     public void onMessage(ByteBuf message) {
         RepairRequest request = RepairRequest.readFrom(message, connection.getProtocolVersion());
-        if (responsePending) {
+        if (prepared != null && prepared.isRequested) {
             throw new MalformedDataException("Repair request " + request + " arrived before the previous response");
         }
-        responsePending = true;
-        shard.waitForThrottle(
-                shard.getLeaderThrottle(),
-                () -> !closed && request.purpose() == Purpose.THROTTLED,
-                () -> readRange(request));
+        PreparedResponse response = prepared;
+        if (response == null || !response.request.equals(request)) {
+            response = prepareResponse(request);
+        }
+        response.isRequested = true;
+        sendIfReady(response);
     }
 
-    private void readRange(RepairRequest request) {
+    private PreparedResponse prepareResponse(RepairRequest request) {
+        discardResponse();
+        PreparedResponse response = new PreparedResponse(request);
+        prepared = response;
+        shard.waitForThrottle(shard.getLeaderThrottle(), () -> !closed && request.purpose() == Purpose.THROTTLED, () -> readRange(response));
+        return response;
+    }
+
+    private void readRange(PreparedResponse response) {
+RepairRequest request = response.request;
         PartitionLog log = logLookup.apply(request.partitionId());
         if (log == null || closed) {
-            sendResponse(request, RepairResponse.createUnavailable(request.offset()));
+            completeResponse(response, RepairResponse.createUnavailable(request.offset()));
             return;
         }
         long offset = request.anchorOffset() > request.offset()
@@ -61,22 +94,58 @@ public final class RepairService implements ConnectionListener {
                                     ? log.getEpochHistory()
                                             .findEpochOfOffset(records.range().startOffset())
                                     : LogPosition.NO_EPOCH;
-                            sendResponse(request, new RepairResponse(log.getStartOffset(), offset, leaderEpoch, data));
+                            completeResponse(response, new RepairResponse(log.getStartOffset(), offset, leaderEpoch, data));
                         });
     }
 
     @Override
     public void onClosed(CloseCause cause) {
         closed = true;
+discardResponse();
     }
 
-    private void sendResponse(RepairRequest request, RepairResponse response) {
-        responsePending = false;
-        if (request.purpose() == Purpose.THROTTLED) {
-            shard.getLeaderThrottle().chargeBytes(response.getDataBytes());
+private void completeResponse(PreparedResponse response, RepairResponse content) {
+        if (!response.equals(prepared)) {
+            return;
         }
-        ByteBuf message = connection.allocateMessage(RepairResponse.MAX_HEADER_SIZE + response.getDataBytes());
-        response.writeTo(message, connection.getProtocolVersion());
+        ByteBuf message = connection.allocateMessage(RepairResponse.MAX_HEADER_SIZE + content.getDataBytes());
+        content.writeTo(message, connection.getProtocolVersion());
+        response.message = message;
+        response.dataBytes = content.getDataBytes();
+        response.nextRequest = predictNextRequest(response.request, content.data());
+        sendIfReady(response);
+    }
+
+    /** A fetch continues to the end of its range or of the segment. Version 1 names no end, and a throttled fetch needs no speed. */
+    private @Nullable RepairRequest predictNextRequest(RepairRequest request, RangeData data) {
+        if (!(data instanceof RangeData.Records records) || connection.getProtocolVersion() == 1 || request.purpose() == Purpose.THROTTLED) {
+            return null;
+        }
+        long offset = records.range().endOffset();
+        long endOffset = Math.min(request.endOffset(), records.heldEndOffset());
+        return offset < endOffset ? new RepairRequest(request.partitionId(), offset, endOffset, RepairRequest.NO_ANCHOR, request.purpose()) : null;
+    }
+
+    private void sendIfReady(PreparedResponse response) {
+        ByteBuf message = response.message;
+        if (message == null || !response.isRequested || !response.equals(prepared)) {
+            return;
+        }
+        prepared = null;
+        if (response.request.purpose() == Purpose.THROTTLED) {
+            shard.getLeaderThrottle().chargeBytes(response.dataBytes);
+        }
         connection.send(message);
+        if (response.nextRequest != null && !closed) {
+            CodeProbes.recordHit("replication.range_read_ahead");
+            prepareResponse(response.nextRequest);
+        }
+    }
+
+    private void discardResponse() {
+        if (prepared != null && prepared.message != null) {
+            prepared.message.release();
+        }
+        prepared = null;
     }
 }
