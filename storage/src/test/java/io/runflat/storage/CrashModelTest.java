@@ -1,5 +1,6 @@
 package io.runflat.storage;
 
+import io.runflat.common.file.FileSystem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.CodeProbes;
@@ -26,8 +27,7 @@ final class CrashModelTest {
     void recoversAStateNoOlderThanTheDurableOne() {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(CrashModelTest::runSeed);
 
-        assertThat(CodeProbes.getCounts())
-                .containsKeys(
+assertThat(CodeProbes.getCounts()).containsKeys(
                         "storage.block_read",
                         "storage.checkpoint",
                         "storage.cold_read",
@@ -79,8 +79,8 @@ final class CrashModelTest {
                 if (!closesCleanly) {
                     storage.fileSystem.getFaults().crashAfterOperations(random.nextInt(900));
                 }
-                applyOperations();
-                long sequence = storage.directory.getDurableSequence();
+                applyOperations(!closesCleanly && random.nextInt(3) == 0);
+long sequence = storage.directory.getDurableSequence();
                 storage.fileSystem.setFull(false);
                 if (closesCleanly) {
                     closeDirectory();
@@ -109,12 +109,20 @@ final class CrashModelTest {
             return storage.scheduler.getFingerprint();
         }
 
-        private void applyOperations() {
+        /** Most file operations belong to segments, so {@code crashesInLargeCommit} aims the crash at a write of several blocks to the WAL. */
+        private void applyOperations(boolean crashesInLargeCommit) {
             for (int step = 0; step < 400 && storage.process.isRunning(); step++) {
                 // The minimum of two draws makes the low indexes hot.
                 ModelledLog log = logs.get(Math.min(random.nextInt(logs.size()), random.nextInt(logs.size())));
                 log.applyRandomOperation();
                 log.observeDurablePosition();
+                if (crashesInLargeCommit && step > 50 && storage.getStore(0).getUnsyncedBytes() > 2 * FileSystem.BLOCK_SIZE) {
+                    storage.fileSystem.getFaults().crashAfterOperations(random.nextInt(3));
+                    storage.scheduler.runForMs(5);
+                }
+                if (!storage.process.isRunning()) {
+                    break;
+                }
                 if (random.nextInt(3) == 0) {
                     storage.scheduler.runForMs(random.nextInt(50) == 0 ? 300 : random.nextInt(4));
                     logs.forEach(ModelledLog::observeDurablePosition);
