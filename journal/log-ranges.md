@@ -34,3 +34,16 @@ segment had no known damage, which would have let `check-restart` pass. After tw
 segment becomes 8,000 files.
 
 **Pooled buffers.** Pieces of 1 MiB on the heap would be humongous objects for G1, at 200 per second.
+
+## Backfill rate
+
+Three brokers on one busy 32-core machine, loopback, uncapped disk; 1.3 GB of incompressible records in 8 partitions; one run each.
+
+| Version | While copying |
+|---|---|
+| One request in flight, two fetches per shard | About 350 MiB/s |
+| The source reads ahead, four fetches per shard | About 380 MiB/s |
+
+The read-ahead is meant for links with a real round trip, where the source's disk was idle between requests. I could not show its gain there. On separate machines with volumes capped at
+250 MiB/s, a backfill of 3.3 GB ran at 68, 101 and 138 MB/s with four fetches per shard and at 80 and 81 MB/s with two, with idle disks and CPUs. A bare TCP exchange of 1 MiB
+responses between two of those machines reached only 41 MiB/s on one connection and 68 MiB/s on four, so those runs measured the network.

@@ -1,11 +1,11 @@
 package io.runflat.storage;
 
-import io.runflat.common.file.FileSystem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
+import io.runflat.common.file.FileSystem;
 import io.runflat.testkit.SimulatedEventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,8 @@ final class CrashModelTest {
     void recoversAStateNoOlderThanTheDurableOne() {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(CrashModelTest::runSeed);
 
-assertThat(CodeProbes.getCounts()).containsKeys(
+        assertThat(CodeProbes.getCounts())
+                .containsKeys(
                         "storage.block_read",
                         "storage.checkpoint",
                         "storage.cold_read",
@@ -80,7 +81,7 @@ assertThat(CodeProbes.getCounts()).containsKeys(
                     storage.fileSystem.getFaults().crashAfterOperations(random.nextInt(900));
                 }
                 applyOperations(!closesCleanly && random.nextInt(3) == 0);
-long sequence = storage.directory.getDurableSequence();
+                long sequence = storage.directory.getDurableSequence();
                 storage.fileSystem.setFull(false);
                 if (closesCleanly) {
                     closeDirectory();
@@ -116,7 +117,9 @@ long sequence = storage.directory.getDurableSequence();
                 ModelledLog log = logs.get(Math.min(random.nextInt(logs.size()), random.nextInt(logs.size())));
                 log.applyRandomOperation();
                 log.observeDurablePosition();
-                if (crashesInLargeCommit && step > 50 && storage.getStore(0).getUnsyncedBytes() > 2 * FileSystem.BLOCK_SIZE) {
+                if (crashesInLargeCommit
+                        && step > 50
+                        && storage.getStore(0).getUnsyncedBytes() > 2 * FileSystem.BLOCK_SIZE) {
                     storage.fileSystem.getFaults().crashAfterOperations(random.nextInt(3));
                     storage.scheduler.runForMs(5);
                 }

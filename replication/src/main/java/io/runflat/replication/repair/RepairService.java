@@ -1,7 +1,7 @@
 package io.runflat.replication.repair;
 
-import io.runflat.common.CodeProbes;
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
@@ -72,12 +72,15 @@ public final class RepairService implements ConnectionListener {
         discardResponse();
         PreparedResponse response = new PreparedResponse(request);
         prepared = response;
-        shard.waitForThrottle(shard.getLeaderThrottle(), () -> !closed && request.purpose() == Purpose.THROTTLED, () -> readRange(response));
+        shard.waitForThrottle(
+                shard.getLeaderThrottle(),
+                () -> !closed && request.purpose() == Purpose.THROTTLED,
+                () -> readRange(response));
         return response;
     }
 
     private void readRange(PreparedResponse response) {
-RepairRequest request = response.request;
+        RepairRequest request = response.request;
         PartitionLog log = logLookup.apply(request.partitionId());
         if (log == null || closed) {
             completeResponse(response, RepairResponse.createUnavailable(request.offset()));
@@ -94,17 +97,18 @@ RepairRequest request = response.request;
                                     ? log.getEpochHistory()
                                             .findEpochOfOffset(records.range().startOffset())
                                     : LogPosition.NO_EPOCH;
-                            completeResponse(response, new RepairResponse(log.getStartOffset(), offset, leaderEpoch, data));
+                            completeResponse(
+                                    response, new RepairResponse(log.getStartOffset(), offset, leaderEpoch, data));
                         });
     }
 
     @Override
     public void onClosed(CloseCause cause) {
         closed = true;
-discardResponse();
+        discardResponse();
     }
 
-private void completeResponse(PreparedResponse response, RepairResponse content) {
+    private void completeResponse(PreparedResponse response, RepairResponse content) {
         if (!response.equals(prepared)) {
             return;
         }
@@ -118,12 +122,17 @@ private void completeResponse(PreparedResponse response, RepairResponse content)
 
     /** A fetch continues to the end of its range or of the segment. Version 1 names no end, and a throttled fetch needs no speed. */
     private @Nullable RepairRequest predictNextRequest(RepairRequest request, RangeData data) {
-        if (!(data instanceof RangeData.Records records) || connection.getProtocolVersion() == 1 || request.purpose() == Purpose.THROTTLED) {
+        if (!(data instanceof RangeData.Records records)
+                || connection.getProtocolVersion() == 1
+                || request.purpose() == Purpose.THROTTLED) {
             return null;
         }
         long offset = records.range().endOffset();
         long endOffset = Math.min(request.endOffset(), records.heldEndOffset());
-        return offset < endOffset ? new RepairRequest(request.partitionId(), offset, endOffset, RepairRequest.NO_ANCHOR, request.purpose()) : null;
+        return offset < endOffset
+                ? new RepairRequest(
+                        request.partitionId(), offset, endOffset, RepairRequest.NO_ANCHOR, request.purpose())
+                : null;
     }
 
     private void sendIfReady(PreparedResponse response) {
