@@ -1,5 +1,6 @@
 package io.runflat.replication;
 
+import io.runflat.storage.HeldRange;
 import static io.runflat.replication.TestRecordFilter.TOMBSTONE;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -115,10 +116,39 @@ class CompactionTest {
         third.start();
         cluster.publishImage();
         cluster.waitForCatchUp(3);
-        cluster.waitUntil(third.getLog().getRanges()::isComplete);
-
         assertThat(readRecords(third)).isEqualTo(readRecords(first));
-    }
+}
+
+@Test
+void refusesAPurgedCopyAfterAStaleRange() {
+purgeTombstoneWithoutThird();
+cluster.isolate(3);
+third.start();
+HeldRange purged = first.getLog().getRanges().listHeldRanges().getLast();
+long endOffset = third.getLog().getEndOffset();
+
+assertThat(third.getLog().getRanges().admitRange(new OffsetRange(endOffset, purged.range().endOffset()), new CompactionState(purged.range().endOffset(), endOffset + 1, CompactionState.NO_TOMBSTONES))).isFalse();
+}
+
+@Test
+void restoredReplicaServesNoValueWhoseTombstoneIsRemoved() {
+configureTopic("min.compaction.lag.ms", "5000");
+cluster.commitValues(OLD_VALUE, DELETION);
+commitRounds(1);
+cluster.scheduler.runForMs(2_000);
+third.crash();
+cluster.isr = List.of(1, 2);
+cluster.replicas = List.of(1, 2);
+cluster.publishImage(1, 2);
+cluster.scheduler.runForMs(30_000);
+assertThat(readRecords(first)).doesNotContain(DELETION);
+
+cluster.replicas = List.of(1, 2, 3);
+third.start();
+cluster.publishImage();
+cluster.waitForCatchUp(3);
+assertThat(readRecords(third)).isEqualTo(readRecords(first));
+}
 
     @Test
     void refusesAnUncompactedCopyBeforeAPurgedRange() {

@@ -1,5 +1,7 @@
 package io.runflat.simulator;
 
+import io.runflat.simulator.check.KeyValueChecker;
+import io.runflat.simulator.workload.TableClient;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.simulator.check.ConvergenceChecker;
@@ -69,11 +71,16 @@ public final class ClusterSimulator {
         List<String> topicNames = IntStream.range(0, config.topicCount())
                 .mapToObj(index -> "topic" + index)
                 .toList();
-        AdminClient admin = new AdminClient(cluster, history, topicNames);
+        boolean hasTable = scheduler.createRandom().nextBoolean();
+AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
         this.faults = new FaultInjector(cluster, admin, convergence);
         clients.add(admin);
         topicNames.forEach(this::addTopicClients);
-        if (config.groupsEnabled()) {
+        if (hasTable) {
+clients.add(new TableClient(cluster, history));
+clients.add(new ReplicaReader(cluster, history, KeyValueChecker.TOPIC_NAME, 0));
+}
+if (config.groupsEnabled()) {
             clients.add(new GroupClient(cluster, "group0"));
             clients.add(new GroupClient(cluster, "group1"));
         }

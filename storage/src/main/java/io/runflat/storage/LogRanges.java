@@ -56,10 +56,15 @@ public interface LogRanges {
      */
     boolean admitRange(OffsetRange range, CompactionState compaction);
 
-    /**
-     * Returns the first range from {@code offset} that must be replaced before the last copy that was refused can be admitted: it
-     * may hold values whose tombstones that copy lacks.
-     */
-    @Nullable
-    OffsetRange findStaleRange(long offset);
+/** The offset below which this log, or a peer that it knows of, may lack tombstones. */
+long getPurgeOffset();
+
+/** Lasts until the log is closed or this is called again. */
+void setPeerPurgeOffset(long offset);
+
+/**
+ * Returns the first committed range from {@code offset} that may hold values whose tombstones a peer has removed. It must be
+ * replaced before it is served.
+ */
+@Nullable OffsetRange findStaleRange(long offset);
 }

@@ -26,6 +26,9 @@ public interface PartitionLog {
 
         /** A read or the scrub found new corruption in these committed offsets; see {@link #getDamage}. */
         void onCorruptionFound(long startOffset, long endOffset);
+
+/** See {@link LogRanges#findStaleRange}. */
+default void onStaleRangeFound() {}
     }
 
     PartitionId getPartitionId();

@@ -27,8 +27,8 @@ final class LogCompactor {
     /** The highest expired offset of a peer. */
     private long requestedOffset;
 
-    /** A forced election may reuse offsets, and so voids both. */
-    private int forcedElectionEpoch;
+    /** Both offsets hold only in this epoch, since another may have other replicas or, after a forced election, other records. */
+private int partitionEpoch;
 
     private long nextQueryMs;
     private long queryBackoffMs = MIN_BACKOFF_MS;
@@ -40,11 +40,12 @@ final class LogCompactor {
         this.shard = replica.getShard();
         this.clock = clock;
         this.transport = transport;
-        this.forcedElectionEpoch = replica.getInfo().forcedElectionEpoch();
+        
     }
 
     long answerRequest(ExpiryRequest request) {
-        requestedOffset = Math.max(requestedOffset, request.expiredOffset());
+        updateEpoch();
+requestedOffset = Math.max(requestedOffset, request.expiredOffset());
         return new CompactionPlanner(replica, clock).findExpiredOffset();
     }
 
@@ -54,11 +55,7 @@ final class LogCompactor {
         if (shard.getTimeMs() < nextPassMs) {
             return null;
         }
-        if (forcedElectionEpoch != replica.getInfo().forcedElectionEpoch()) {
-            forcedElectionEpoch = replica.getInfo().forcedElectionEpoch();
-            purgeOffset = 0;
-            requestedOffset = 0;
-        }
+        updateEpoch();
         CompactionPlanner planner = new CompactionPlanner(replica, clock);
         if (shard.getTimeMs() >= nextQueryMs && planner.planPurge(Long.MAX_VALUE) != null) {
             queryPeers(planner.findExpiredOffset());
@@ -72,7 +69,16 @@ final class LogCompactor {
         passBackoffMs = isCompleted ? MIN_BACKOFF_MS : Math.min(2 * passBackoffMs, MAX_BACKOFF_MS);
     }
 
-    private void queryPeers(long expiredOffset) {
+    private void updateEpoch() {
+if (partitionEpoch != replica.getInfo().partitionEpoch()) {
+partitionEpoch = replica.getInfo().partitionEpoch();
+purgeOffset = 0;
+requestedOffset = 0;
+queryBackoffMs = MIN_BACKOFF_MS;
+}
+}
+
+private void queryPeers(long expiredOffset) {
         List<BrokerInfo> peers = new ArrayList<>();
         for (int brokerId : replica.getInfo().replicas()) {
             BrokerInfo peer = shard.findBroker(brokerId);
@@ -88,13 +94,14 @@ final class LogCompactor {
             return;
         }
         nextQueryMs = Long.MAX_VALUE;
+int queryEpoch = partitionEpoch;
         List<Long> offsets = new ArrayList<>();
         for (BrokerInfo peer : peers) {
             ExpiryRequest request = new ExpiryRequest(replica.getId(), expiredOffset);
             var _ = new ExpiryQuery(transport, shard.getLoop(), peer, request, offset -> {
                 offsets.add(offset);
                 if (offsets.size() == peers.size()) {
-                    completeQuery(Math.min(expiredOffset, Collections.min(offsets)));
+                    completeQuery(queryEpoch == partitionEpoch ? Math.min(expiredOffset, Collections.min(offsets)) : 0);
                 }
             });
         }

@@ -1,5 +1,6 @@
 package io.runflat.replication.follower;
 
+import io.runflat.storage.LogRanges;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
@@ -94,7 +95,12 @@ final class InboundStream {
         }
     }
 
-    void onLogStart(long leaderStartOffset) {
+    void onPurgeOffset(long purgeOffset) {
+LogRanges ranges = replica.getLog().getRanges();
+ranges.setPeerPurgeOffset(Math.max(ranges.getPurgeOffset(), purgeOffset));
+}
+
+void onLogStart(long leaderStartOffset) {
         long startOffset = Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset());
         replica.getLog().advanceStartOffset(startOffset, () -> {
             durableStartOffset = Math.max(durableStartOffset, startOffset);

@@ -18,6 +18,7 @@ public final class LeaderMessages {
     private static final byte CLOSED = 5;
     private static final byte SNAPSHOT_PIECE = 6;
     private static final byte SKIP = 7;
+private static final byte PURGE_OFFSET = 8;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -35,6 +36,9 @@ public final class LeaderMessages {
         void onSkip(long streamId, long absentBytes);
 
         void onLogStart(long streamId, long startOffset);
+
+/** Since version 2. Compaction may have removed the tombstones below {@code purgeOffset}. */
+void onPurgeOffset(long streamId, long purgeOffset);
 
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
         void onDiverged(long streamId, LogPosition epochEnd);
@@ -83,7 +87,11 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
 
-    public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
+    public static void writePurgeOffset(ByteBuf message, long streamId, long purgeOffset) {
+Fields.writeEntryHeader(message, PURGE_OFFSET, streamId).writeLong(purgeOffset);
+}
+
+public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
         Fields.writePosition(Fields.writeEntryHeader(message, DIVERGED, streamId), epochEnd);
     }
 
@@ -108,7 +116,8 @@ public final class LeaderMessages {
                 }
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
-                case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
+                case PURGE_OFFSET -> handler.onPurgeOffset(streamId, Fields.readLong(message));
+case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {
                     Fields.requireBytes(message, Byte.BYTES);
                     handler.onStreamClosed(streamId, message.readBoolean() ? SessionKind.LIVE : SessionKind.CATCH_UP);

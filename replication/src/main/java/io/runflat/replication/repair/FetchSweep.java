@@ -3,9 +3,7 @@ package io.runflat.replication.repair;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.ScheduledTask;
-import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.replication.state.ReplicaState;
-import io.runflat.storage.OffsetRange;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +25,6 @@ final class FetchSweep {
     private boolean stopped;
     private long backoffMs = MIN_BACKOFF_MS;
     private long sweepBytes;
-
-    /** The sweep has visited the stale ranges below this offset. */
-    private long staleOffset;
-
-    private boolean fetchesStaleRange;
 
     /** {@code onSweepCopied} receives the bytes of each sweep that has replaced a range. */
     FetchSweep(
@@ -80,7 +73,6 @@ final class FetchSweep {
         }
         if (!running && !stopped && plan.hasRanges()) {
             running = true;
-            staleOffset = 0;
             plan.startSweep();
             submitFetch();
         }
@@ -93,7 +85,7 @@ final class FetchSweep {
 
     private void startFetch(RepairScheduler.StepQueue queue) {
         RangeFetch.Target target =
-                stopped || replica.getDirectory().getHealth() == DirectoryHealth.FAILED ? null : chooseTarget();
+                stopped || replica.getDirectory().getHealth() == DirectoryHealth.FAILED ? null : plan.chooseTarget();
         if (target == null) {
             queue.completeStep();
             finishSweep();
@@ -103,14 +95,6 @@ final class FetchSweep {
         }
     }
 
-    /** Stale ranges come first and in offset order, since they keep the peers' later ranges out of the log. */
-    private RangeFetch.@Nullable Target chooseTarget() {
-        OffsetRange stale =
-                plan.isPaused() ? null : replica.getLog().getRanges().findStaleRange(staleOffset);
-        fetchesStaleRange = stale != null;
-        return stale != null ? new RangeFetch.Target(stale, RepairRequest.NO_ANCHOR) : plan.chooseTarget();
-    }
-
     private void completeFetch(RepairScheduler.StepQueue queue, RangeFetch.Result result) {
         fetch = null;
         if (result.copiedBytes() > 0) {
@@ -118,11 +102,7 @@ final class FetchSweep {
             sweepBytes += result.copiedBytes();
             backoffMs = MIN_BACKOFF_MS;
         }
-        if (fetchesStaleRange) {
-            staleOffset = result.range().endOffset();
-        } else {
-            plan.recordResult(result);
-        }
+        plan.recordResult(result);
         submitFetch();
         queue.completeStep();
     }

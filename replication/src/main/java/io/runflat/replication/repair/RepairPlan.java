@@ -1,12 +1,15 @@
 package io.runflat.replication.repair;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Objects;
 import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
 
-/** Visits the corrupt and lost ranges of a log in offset order. */
+/** Visits the corrupt, lost and stale ranges of a log in offset order. */
 final class RepairPlan implements FetchPlan {
     /** After this many repairs that each revealed corruption right after them, the rest of the segment is copied too. */
     private static final int MAX_ADJACENT_REPAIRS = 2;
@@ -63,6 +66,6 @@ final class RepairPlan implements FetchPlan {
     private @Nullable OffsetRange findDamagedRange(long offset) {
         OffsetRange corrupt = log.getDamage().findCorruptRange(offset);
         OffsetRange lost = log.getDamage().findLostRange(offset);
-        return corrupt == null || (lost != null && lost.startOffset() < corrupt.startOffset()) ? lost : corrupt;
+        return Stream.of(log.getRanges().findStaleRange(offset), corrupt, lost).filter(Objects::nonNull).min(Comparator.comparingLong(OffsetRange::startOffset)).orElse(null);
     }
 }

@@ -87,7 +87,11 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (info.partitionEpoch() == previous.partitionEpoch()) {
             return;
         }
-        if (info.leaderEpoch() != previous.leaderEpoch()) {
+        if (info.forcedElectionEpoch() != previous.forcedElectionEpoch()) {
+// The peer that had removed tombstones may be gone with its data.
+log.getRanges().setPeerPurgeOffset(0);
+}
+if (info.leaderEpoch() != previous.leaderEpoch()) {
             stopRole();
             startRole();
         } else if (leader != null) {
@@ -165,6 +169,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+public void onStaleRangeFound() {
+repairer.requestRepair();
+}
+
+@Override
     public PartitionId getId() {
         return state.getId();
     }
@@ -266,10 +275,12 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (closed) {
             return ReadStatus.FAILED;
         }
-        long highWatermark = log.getCommittedOffset();
-        ReadStatus status = offset >= highWatermark
-                ? ReadStatus.OK
-                : log.read(offset, highWatermark, maxBytes, allowOversizedBatch, sink);
+        OffsetRange stale = log.getRanges().findStaleRange(offset);
+if (stale != null && stale.startOffset() <= offset) {
+return ReadStatus.PENDING;
+}
+long endOffset = stale != null ? stale.startOffset() : log.getCommittedOffset();
+ReadStatus status = offset >= endOffset ? ReadStatus.OK : log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
         if (status == ReadStatus.ABSENT) {
             repairer.fetchForReader(offset);
             return ReadStatus.PENDING;

@@ -92,9 +92,9 @@ public final class ReplicaState {
         leaderHighWatermark = highWatermark;
     }
 
-    /** Returns whether the log has no absent range, and would have none after a crash. */
+    /** Returns whether the log has no absent or stale range, and would have no absent one after a crash. */
     public boolean isComplete() {
-        return log.getRanges().isComplete() && log.getRanges().getContiguousDurableOffset() >= log.getDurableOffset();
+        return log.getRanges().isComplete() && log.getRanges().getContiguousDurableOffset() >= log.getDurableOffset() && log.getRanges().findStaleRange(0) == null;
     }
 
     /** A leader backfills even as a temporary substitute, since consumers read from it. */

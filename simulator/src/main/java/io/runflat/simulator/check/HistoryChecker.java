@@ -1,5 +1,6 @@
 package io.runflat.simulator.check;
 
+import io.netty.buffer.Unpooled;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
@@ -37,7 +38,9 @@ public final class HistoryChecker {
     private final Map<ProducedBatch, String> acknowledgmentsWithoutOffset = new LinkedHashMap<>();
     private final Set<TopicId> producedTopicIds = new HashSet<>();
     private final Set<Long> producerIds = new HashSet<>();
-    private final LongSupplier nowMs;
+    private final Set<TopicId> compactedTopicIds = new HashSet<>();
+private final KeyValueChecker keyValueChecker = new KeyValueChecker();
+private final LongSupplier nowMs;
     private final long retentionMs;
     private long acknowledgmentCount;
 
@@ -53,13 +56,19 @@ public final class HistoryChecker {
                 _ -> new CommittedLog(partitionId, () -> retentionMs < 0 ? -1 : nowMs.getAsLong() - retentionMs));
     }
 
-    public long getAcknowledgmentCount() {
+    public KeyValueChecker getKeyValueChecker() {
+return keyValueChecker;
+}
+
+public long getAcknowledgmentCount() {
         return acknowledgmentCount;
     }
 
     /** Called for each topic before any broker knows it. Repeated calls have no effect. */
     public void registerTopic(TopicId topicId, String name, int partitionCount) {
-        if (!name.equals(TopicInfo.OFFSETS_TOPIC_NAME) && producedTopicIds.add(topicId)) {
+        if (name.equals(KeyValueChecker.TOPIC_NAME)) {
+compactedTopicIds.add(topicId);
+} else if (!name.equals(TopicInfo.OFFSETS_TOPIC_NAME) && producedTopicIds.add(topicId)) {
             for (int index = 0; index < partitionCount; index++) {
                 getLogsByName(name, index).add(getLog(new PartitionId(topicId, index)));
             }
@@ -128,7 +137,14 @@ public final class HistoryChecker {
     public long checkFetchedBatches(PartitionId partitionId, ByteBuf source, long offset, long highWatermark) {
         long nextOffset = offset;
         for (int index = 0; index < source.writerIndex(); index += RecordBatches.getSize(source, index)) {
-            checkBatch(partitionId, source, index, source.writerIndex(), nextOffset, index == 0, highWatermark);
+            if (index == 0 && compactedTopicIds.contains(partitionId.topicId()) && RecordBatches.getBaseOffset(source, 0) > offset) {
+// The broker has left out a gap batch.
+nextOffset = RecordBatches.getBaseOffset(source, 0);
+ByteBuf gap = Unpooled.buffer();
+RecordBatches.writeEmptyBatch(gap, 0, offset, (int) (nextOffset - offset));
+keyValueChecker.checkBatch(this, gap, 0, getLog(partitionId).getEndOffset());
+}
+checkBatch(this, partitionId, source, index, source.writerIndex(), nextOffset, index == 0, highWatermark);
             nextOffset = RecordBatches.getEndOffset(source, index);
         }
         return nextOffset;
@@ -139,8 +155,7 @@ public final class HistoryChecker {
         long[] nextOffset = {offset};
         ReadStatus status = partition.read(offset, maxBytes, true, (source, index, length, _) -> {
             for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
-                checkBatch(
-                        partition.getId(),
+                checkBatch(partition, partition.getId(),
                         source,
                         next,
                         index + length,
@@ -196,8 +211,7 @@ public final class HistoryChecker {
     }
 
     /** The batch at {@code index} must start at {@code offset}, or contain it if it is the {@code first} of a read. */
-    private void checkBatch(
-            PartitionId partitionId,
+    private void checkBatch(Object origin, PartitionId partitionId,
             ByteBuf source,
             int index,
             int endIndex,
@@ -221,7 +235,11 @@ public final class HistoryChecker {
                 offset,
                 highWatermark);
         CommittedLog log = getLog(partitionId);
-        int size = RecordBatches.getSize(source, index);
+        if (compactedTopicIds.contains(partitionId.topicId())) {
+keyValueChecker.checkBatch(origin, source, index, Math.max(highWatermark, log.getEndOffset()));
+return;
+}
+int size = RecordBatches.getSize(source, index);
         if (producedTopicIds.contains(partitionId.topicId())) {
             int batchId = BatchEncoding.getBatchId(source, index);
             ByteBuffer content = source.nioBuffer(index + CONTENT_INDEX, size - CONTENT_INDEX);

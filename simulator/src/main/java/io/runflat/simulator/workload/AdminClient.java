@@ -1,5 +1,6 @@
 package io.runflat.simulator.workload;
 
+import io.runflat.simulator.check.KeyValueChecker;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.common.PartitionId;
@@ -37,22 +38,30 @@ public final class AdminClient extends SimulatedClient {
 
     private final HistoryChecker history;
     private final List<String> topicNames;
+
+/** Includes the compacted topic, which is neither deleted nor trimmed. */
+private final List<String> createdNames;
+
     private final List<TopicId> deletedTopicIds = new ArrayList<>();
 
-    public AdminClient(SimulatedCluster cluster, HistoryChecker history, List<String> topicNames) {
+    public AdminClient(SimulatedCluster cluster, HistoryChecker history, List<String> topicNames, boolean hasTable) {
         super(cluster, STEP_INTERVAL_MS);
         this.history = history;
         this.topicNames = topicNames;
+this.createdNames = new ArrayList<>(topicNames);
+if (hasTable) {
+createdNames.add(KeyValueChecker.TOPIC_NAME);
+}
     }
 
     @Override
     public boolean isFinished() {
-        return cluster.getCommittedImage().topicsByName().keySet().containsAll(topicNames);
+        return cluster.getCommittedImage().topicsByName().keySet().containsAll(createdNames);
     }
 
     @Override
     void runStep() {
-        for (String name : topicNames) {
+        for (String name : createdNames) {
             if (!cluster.getCommittedImage().topicsByName().containsKey(name)) {
                 createTopic(name);
             }
@@ -143,7 +152,13 @@ public final class AdminClient extends SimulatedClient {
         Map<String, String> settings = new TreeMap<>();
         settings.put("retention.ms", Long.toString(cluster.getConfig().retentionMs()));
         settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 256 << 10)));
-        if (cluster.getConfig().retentionMs() < 0 && random.nextInt(4) == 0) {
+        if (name.equals(KeyValueChecker.TOPIC_NAME)) {
+settings.put("cleanup.policy", "compact");
+settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 1 << 10, 32 << 10)));
+settings.put("segment.ms", Integer.toString(Randomness.drawLogUniform(random, 100, 3_000)));
+settings.put("delete.retention.ms", Integer.toString(Randomness.drawLogUniform(random, 1, 2_000)));
+settings.put("min.cleanable.dirty.ratio", Double.toString(random.nextDouble(0.6)));
+} else if (cluster.getConfig().retentionMs() < 0 && random.nextInt(4) == 0) {
             settings.put("retention.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 128 << 10)));
         }
         var topic = new CreateTopicsRequest.Topic(

@@ -3,34 +3,51 @@ package io.runflat.storage.log;
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
 import io.runflat.storage.segment.Extent;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the invariant of {@link CompactionState} when a range is replaced. Owned by the shard's event loop. */
+/**
+ * Keeps the invariant of {@link CompactionState}, and finds the <i>stale</i> ranges: those that are not clean up to a peer's
+ * purge offset. Owned by the shard's event loop.
+ */
 final class PurgeGuard {
+    private final JournaledLog log;
     private final LogState state;
+    private long peerPurgeOffset;
 
-    /** The start and the purge offset of the last copy that stale data has kept out of the log. */
-    private long refusedStartOffset;
+    /** False once the log has reached {@link #peerPurgeOffset} without a stale range. It admits none afterwards. */
+    private boolean mayBeStale;
 
-    private long refusedPurgeOffset;
+    PurgeGuard(JournaledLog log) {
+        this.log = log;
+        this.state = log.state;
+    }
 
-    PurgeGuard(LogState state) {
-        this.state = state;
+    long getPurgeOffset() {
+        return Math.max(peerPurgeOffset, findPurgeOffset(0));
+    }
+
+    void setPeerPurgeOffset(long offset) {
+        peerPurgeOffset = offset;
+        mayBeStale = offset > 0;
+        if (findStaleRange(0) != null) {
+            CodeProbes.recordHit("storage.stale_range_found");
+            log.notifyListener(PartitionLog.Listener::onStaleRangeFound);
+        }
     }
 
     boolean admitRange(OffsetRange range, CompactionState compaction) {
-        long cleanOffset = compaction.getCleanOffset(range.startOffset());
-        boolean isStale = range.startOffset() < refusedStartOffset && cleanOffset < refusedPurgeOffset;
-        if (isStale || cleanOffset < findPurgeOffset(range.endOffset())) {
+        long cleanOffset = compaction.getCleanOffset(Math.max(range.startOffset(), state.getStartOffset()));
+        if (cleanOffset < Math.max(peerPurgeOffset, findPurgeOffset(range.endOffset()))) {
             CodeProbes.recordHit("storage.stale_copy_refused");
             return false;
         }
         long purgeOffset = compaction.getPurgeOffset(range.startOffset(), range.endOffset());
-        if (purgeOffset > 0 && findStaleRange(0, range.startOffset(), purgeOffset) != null) {
+        OffsetRange stale = findStaleRange(0, purgeOffset);
+        if (stale != null && stale.startOffset() < range.startOffset()) {
             CodeProbes.recordHit("storage.purged_copy_refused");
-            refusedStartOffset = range.startOffset();
-            refusedPurgeOffset = purgeOffset;
+            setPeerPurgeOffset(Math.max(peerPurgeOffset, purgeOffset));
             return false;
         }
         return true;
@@ -38,7 +55,11 @@ final class PurgeGuard {
 
     @Nullable
     OffsetRange findStaleRange(long offset) {
-        return findStaleRange(offset, refusedStartOffset, refusedPurgeOffset);
+        if (!mayBeStale) {
+            return null;
+        }
+        mayBeStale = state.tail.getCommittedOffset() < peerPurgeOffset || findStaleRange(0, peerPurgeOffset) != null;
+        return findStaleRange(offset, peerPurgeOffset);
     }
 
     private long findPurgeOffset(long startOffset) {
@@ -51,21 +72,24 @@ final class PurgeGuard {
     }
 
     /** Offsets without an extent are unflushed, and so not compacted. */
-    private @Nullable OffsetRange findStaleRange(long startOffset, long limitOffset, long purgeOffset) {
-        long endOffset = Math.min(limitOffset, state.tail.getCommittedOffset());
+    private @Nullable OffsetRange findStaleRange(long startOffset, long purgeOffset) {
+        long endOffset = Math.min(purgeOffset, state.tail.getCommittedOffset());
         long offset = Math.max(startOffset, state.getFirstBatchOffset());
-        if (state.getStartOffset() >= endOffset) {
+        if (Math.max(offset, state.getStartOffset()) >= endOffset) {
             return null;
         }
-        for (Extent extent : state.extents.listExtents(offset, endOffset)) {
+        for (Extent extent : state.extents.listExtents(offset, Long.MAX_VALUE)) {
+            if (offset >= endOffset) {
+                return null;
+            }
             if (offset < extent.startOffset()) {
                 return new OffsetRange(offset, extent.startOffset());
             }
-            if (extent.isHeld() && extent.segment().compaction().getCleanOffset(offset) < purgeOffset) {
-                return new OffsetRange(offset, Math.min(endOffset, extent.endOffset()));
+            if (extent.isHeld() && extent.segment().compaction().cleanOffset() < purgeOffset) {
+                return new OffsetRange(offset, extent.endOffset());
             }
             offset = extent.endOffset();
         }
-        return offset < endOffset ? new OffsetRange(offset, endOffset) : null;
+        return offset < endOffset ? new OffsetRange(offset, state.tail.getCommittedOffset()) : null;
     }
 }

@@ -43,7 +43,7 @@ final class RangeTracker implements LogRanges {
         this.damage = damage;
         this.coldReader = coldReader;
         this.reader = new RangeReader(log, damage);
-        this.purgeGuard = new PurgeGuard(state);
+        this.purgeGuard = new PurgeGuard(log);
     }
 
     @Override
@@ -128,7 +128,17 @@ final class RangeTracker implements LogRanges {
         return purgeGuard.findStaleRange(offset);
     }
 
-    private long findFirstAbsentOffset() {
+    @Override
+public long getPurgeOffset() {
+return purgeGuard.getPurgeOffset();
+}
+
+@Override
+public void setPeerPurgeOffset(long offset) {
+purgeGuard.setPeerPurgeOffset(offset);
+}
+
+private long findFirstAbsentOffset() {
         List<AbsentRange> ranges = listAbsentRanges();
         return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().range().startOffset();
     }
