@@ -54,7 +54,13 @@ class CompactionIT {
         for (ExternalClient client : ExternalClient.values()) {
             // kafka-python and KafkaJS need further packages for the other codecs.
             boolean hasAllCodecs = client == ExternalClient.KCAT || client == ExternalClient.CONFLUENT_KAFKA;
-            EXPECTED_LINES.put(client, fillTopic(client.name(), hasAllCodecs ? List.of("none", "none", "gzip", "snappy", "lz4", "zstd") : List.of("none", "none", "gzip")));
+            EXPECTED_LINES.put(
+                    client,
+                    fillTopic(
+                            client.name(),
+                            hasAllCodecs
+                                    ? List.of("none", "none", "gzip", "snappy", "lz4", "zstd")
+                                    : List.of("none", "none", "gzip")));
         }
     }
 
@@ -70,11 +76,15 @@ class CompactionIT {
     void consumersReadTheLastValuesAtTheirOffsets(ExternalClient client) throws IOException {
         String topic = client.name();
         List<String> expectedLines = EXPECTED_LINES.get(client);
-        Waits.waitUntil(JavaClients.TIMEOUT, Duration.ofSeconds(1), () -> readLines(topic).equals(expectedLines));
+        Waits.waitUntil(
+                JavaClients.TIMEOUT,
+                Duration.ofSeconds(1),
+                () -> readLines(topic).equals(expectedLines));
         assertThat(readLines(topic)).isEqualTo(expectedLines);
 
         InstalledClients.requireClient(client);
-        List<String> command = client.buildConsumerCommand(directory, cluster.getBootstrapServers(), topic, expectedLines.size());
+        List<String> command =
+                client.buildConsumerCommand(directory, cluster.getBootstrapServers(), topic, expectedLines.size());
         assertThat(ExternalCommand.runCommand(directory, command).lines()).isEqualTo(expectedLines);
     }
 
@@ -82,7 +92,8 @@ class CompactionIT {
     void refusesARecordWithoutAKey() throws Exception {
         clients.createTopic(createTopic("keyed"));
         try (KafkaProducer<String, String> producer = clients.createProducer(Map.of())) {
-            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("keyed", "value")).get())
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("keyed", "value"))
+                            .get())
                     .hasCauseInstanceOf(InvalidRecordException.class)
                     .hasMessageContaining("without a key");
         }
@@ -103,7 +114,8 @@ class CompactionIT {
         Map<String, Write> lastWrites = new HashMap<>();
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < codecs.size(); round++) {
-            try (KafkaProducer<String, String> producer = clients.createProducer(Map.of("compression.type", codecs.get(round)))) {
+            try (KafkaProducer<String, String> producer =
+                    clients.createProducer(Map.of("compression.type", codecs.get(round)))) {
                 for (int index = 0; index < 5_000; index++) {
                     String key = Integer.toString(random.nextInt(KEY_COUNT - 40 * Math.max(0, round - 1)));
                     String value = index % 5 == 0 ? null : "value-" + round + "-" + index;
@@ -119,6 +131,8 @@ class CompactionIT {
     }
 
     private static List<String> readLines(String topic) {
-        return clients.readTopic(topic).stream().map(record -> "0 " + record.offset() + " " + record.key() + " " + record.value()).toList();
+        return clients.readTopic(topic).stream()
+                .map(record -> "0 " + record.offset() + " " + record.key() + " " + record.value())
+                .toList();
     }
 }

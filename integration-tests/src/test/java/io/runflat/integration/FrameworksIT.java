@@ -23,15 +23,15 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.connect.cli.ConnectDistributed;
 import org.apache.kafka.connect.mirror.MirrorMaker;
@@ -92,7 +92,8 @@ class FrameworksIT {
     @Test
     void distributedConnectResumesItsConnectorsAfterARestart() throws Exception {
         URI listener = URI.create("http://127.0.0.1:" + Ports.reservePorts(1));
-        Path settings = Files.writeString(directory.resolve("connect.properties"), """
+        Path settings = Files.writeString(
+                directory.resolve("connect.properties"), """
                 bootstrap.servers=%s
                 listeners=%s
                 group.id=connect
@@ -125,7 +126,8 @@ class FrameworksIT {
     void mirrorMakerMovesTopicsAndAGroupFromKafka() throws Exception {
         ClusterOptions options = TestCluster.createOptions(Files.createDirectory(directory.resolve("kafka")), 3, 1)
                 .setStartTimeout(TIMEOUT)
-                .setLauncher(new KafkaLauncher(Path.of("target"), 1L << 30, Map.of("broker.session.timeout.ms", "18000")));
+                .setLauncher(
+                        new KafkaLauncher(Path.of("target"), 1L << 30, Map.of("broker.session.timeout.ms", "18000")));
         try (LocalCluster kafka = LocalCluster.startCluster(options)) {
             JavaClients source = new JavaClients(kafka.getBootstrapServers());
             List<String> values = JavaClients.createValues(3 * RECORD_COUNT);
@@ -166,7 +168,12 @@ class FrameworksIT {
     private static String describeCleanupPolicy(String topic) throws Exception {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try (Admin admin = clients.createAdmin()) {
-            return admin.describeConfigs(List.of(resource)).all().get().get(resource).get("cleanup.policy").value();
+            return admin.describeConfigs(List.of(resource))
+                    .all()
+                    .get()
+                    .get(resource)
+                    .get("cleanup.policy")
+                    .value();
         }
     }
 
@@ -212,7 +219,8 @@ class FrameworksIT {
     }
 
     private static ExternalCommand startStreams(String stateDirectoryName) throws IOException {
-        return startJava(WindowedCountApplication.class, cluster.getBootstrapServers(), directory.resolve(stateDirectoryName));
+        return startJava(
+                WindowedCountApplication.class, cluster.getBootstrapServers(), directory.resolve(stateDirectoryName));
     }
 
     private static ExternalCommand startJava(Class<?> mainClass, Object... arguments) throws IOException {
@@ -229,6 +237,8 @@ class FrameworksIT {
             Waits.sleepFor(Duration.ofSeconds(1));
             actual = source.call();
         }
-        assertThat(actual).as("%s%s", command.readOutput(), command.readErrors()).isEqualTo(expected);
+        assertThat(actual)
+                .as("%s%s", command.readOutput(), command.readErrors())
+                .isEqualTo(expected);
     }
 }

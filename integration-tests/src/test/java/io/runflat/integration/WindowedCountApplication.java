@@ -28,7 +28,8 @@ public final class WindowedCountApplication {
                 .windowedBy(TimeWindows.ofSizeAndGrace(WINDOW, Duration.ofHours(1)))
                 .count()
                 .toStream()
-                .map((key, count) -> KeyValue.pair(key.key() + "@" + key.window().start(), count.toString()))
+                .map((key, count) ->
+                        KeyValue.pair(key.key() + "@" + key.window().start(), count.toString()))
                 .to(OUTPUT_TOPIC, Produced.with(Serdes.String(), Serdes.String()));
         Map<String, String> settings =
                 Map.of("application.id", APPLICATION_ID, "bootstrap.servers", arguments[0], "state.dir", arguments[1]);

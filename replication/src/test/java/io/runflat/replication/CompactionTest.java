@@ -1,6 +1,5 @@
 package io.runflat.replication;
 
-import io.runflat.storage.HeldRange;
 import static io.runflat.replication.TestRecordFilter.TOMBSTONE;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.CompactionState;
+import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -117,38 +117,44 @@ class CompactionTest {
         cluster.publishImage();
         cluster.waitForCatchUp(3);
         assertThat(readRecords(third)).isEqualTo(readRecords(first));
-}
+    }
 
-@Test
-void refusesAPurgedCopyAfterAStaleRange() {
-purgeTombstoneWithoutThird();
-cluster.isolate(3);
-third.start();
-HeldRange purged = first.getLog().getRanges().listHeldRanges().getLast();
-long endOffset = third.getLog().getEndOffset();
+    @Test
+    void refusesAPurgedCopyAfterAStaleRange() {
+        purgeTombstoneWithoutThird();
+        cluster.isolate(3);
+        third.start();
+        HeldRange purged = first.getLog().getRanges().listHeldRanges().getLast();
+        long endOffset = third.getLog().getEndOffset();
 
-assertThat(third.getLog().getRanges().admitRange(new OffsetRange(endOffset, purged.range().endOffset()), new CompactionState(purged.range().endOffset(), endOffset + 1, CompactionState.NO_TOMBSTONES))).isFalse();
-}
+        assertThat(third.getLog()
+                        .getRanges()
+                        .admitRange(
+                                new OffsetRange(endOffset, purged.range().endOffset()),
+                                new CompactionState(
+                                        purged.range().endOffset(), endOffset + 1, CompactionState.NO_TOMBSTONES)))
+                .isFalse();
+    }
 
-@Test
-void restoredReplicaServesNoValueWhoseTombstoneIsRemoved() {
-configureTopic("min.compaction.lag.ms", "5000");
-cluster.commitValues(OLD_VALUE, DELETION);
-commitRounds(1);
-cluster.scheduler.runForMs(2_000);
-third.crash();
-cluster.isr = List.of(1, 2);
-cluster.replicas = List.of(1, 2);
-cluster.publishImage(1, 2);
-cluster.scheduler.runForMs(30_000);
-assertThat(readRecords(first)).doesNotContain(DELETION);
+    @Test
+    void restoredReplicaServesNoValueWhoseTombstoneIsRemoved() {
+        configureTopic("min.compaction.lag.ms", "5000");
+        cluster.commitValues(OLD_VALUE, DELETION);
+        commitRounds(1);
+        cluster.scheduler.runForMs(2_000);
+        third.crash();
+        cluster.isr = List.of(1, 2);
+        cluster.replicas = List.of(1, 2);
+        cluster.publishImage(1, 2);
+        cluster.scheduler.runForMs(30_000);
+        assertThat(readRecords(first)).doesNotContain(DELETION);
 
-cluster.replicas = List.of(1, 2, 3);
-third.start();
-cluster.publishImage();
-cluster.waitForCatchUp(3);
-assertThat(readRecords(third)).isEqualTo(readRecords(first));
-}
+        cluster.replicas = List.of(1, 2, 3);
+        third.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        assertThat(readRecords(third)).isEqualTo(readRecords(first));
+    }
 
     @Test
     void refusesAnUncompactedCopyBeforeAPurgedRange() {

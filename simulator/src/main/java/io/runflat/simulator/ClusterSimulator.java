@@ -1,12 +1,11 @@
 package io.runflat.simulator;
 
-import io.runflat.simulator.check.KeyValueChecker;
-import io.runflat.simulator.workload.TableClient;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.simulator.check.ConvergenceChecker;
 import io.runflat.simulator.check.DiskChecker;
 import io.runflat.simulator.check.HistoryChecker;
+import io.runflat.simulator.check.KeyValueChecker;
 import io.runflat.simulator.check.MetadataChecker;
 import io.runflat.simulator.check.MinInsyncChecker;
 import io.runflat.simulator.check.ReplicaChecker;
@@ -24,6 +23,7 @@ import io.runflat.simulator.workload.GroupClient;
 import io.runflat.simulator.workload.ProducerClient;
 import io.runflat.simulator.workload.ReplicaReader;
 import io.runflat.simulator.workload.SimulatedClient;
+import io.runflat.simulator.workload.TableClient;
 import io.runflat.testkit.SimulationScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,15 +72,15 @@ public final class ClusterSimulator {
                 .mapToObj(index -> "topic" + index)
                 .toList();
         boolean hasTable = scheduler.createRandom().nextBoolean();
-AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
+        AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
         this.faults = new FaultInjector(cluster, admin, convergence);
         clients.add(admin);
         topicNames.forEach(this::addTopicClients);
         if (hasTable) {
-clients.add(new TableClient(cluster, history));
-clients.add(new ReplicaReader(cluster, history, KeyValueChecker.TOPIC_NAME, 0));
-}
-if (config.groupsEnabled()) {
+            clients.add(new TableClient(cluster, history));
+            clients.add(new ReplicaReader(cluster, history, KeyValueChecker.TOPIC_NAME, 0));
+        }
+        if (config.groupsEnabled()) {
             clients.add(new GroupClient(cluster, "group0"));
             clients.add(new GroupClient(cluster, "group1"));
         }

@@ -56,15 +56,16 @@ public interface LogRanges {
      */
     boolean admitRange(OffsetRange range, CompactionState compaction);
 
-/** The offset below which this log, or a peer that it knows of, may lack tombstones. */
-long getPurgeOffset();
+    /** The offset below which this log, or a peer that it knows of, may lack tombstones. */
+    long getPurgeOffset();
 
-/** Lasts until the log is closed or this is called again. */
-void setPeerPurgeOffset(long offset);
+    /** Lasts until the log is closed or this is called again. */
+    void setPeerPurgeOffset(long offset);
 
-/**
- * Returns the first committed range from {@code offset} that may hold values whose tombstones a peer has removed. It must be
- * replaced before it is served.
- */
-@Nullable OffsetRange findStaleRange(long offset);
+    /**
+     * Returns the first committed range from {@code offset} that may hold values whose tombstones a peer has removed. It must be
+     * replaced before it is served.
+     */
+    @Nullable
+    OffsetRange findStaleRange(long offset);
 }

@@ -27,8 +27,8 @@ public interface PartitionLog {
         /** A read or the scrub found new corruption in these committed offsets; see {@link #getDamage}. */
         void onCorruptionFound(long startOffset, long endOffset);
 
-/** See {@link LogRanges#findStaleRange}. */
-default void onStaleRangeFound() {}
+        /** See {@link LogRanges#findStaleRange}. */
+        default void onStaleRangeFound() {}
     }
 
     PartitionId getPartitionId();

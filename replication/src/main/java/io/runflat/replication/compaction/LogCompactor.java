@@ -28,7 +28,7 @@ final class LogCompactor {
     private long requestedOffset;
 
     /** Both offsets hold only in this epoch, since another may have other replicas or, after a forced election, other records. */
-private int partitionEpoch;
+    private int partitionEpoch;
 
     private long nextQueryMs;
     private long queryBackoffMs = MIN_BACKOFF_MS;
@@ -40,12 +40,11 @@ private int partitionEpoch;
         this.shard = replica.getShard();
         this.clock = clock;
         this.transport = transport;
-        
     }
 
     long answerRequest(ExpiryRequest request) {
         updateEpoch();
-requestedOffset = Math.max(requestedOffset, request.expiredOffset());
+        requestedOffset = Math.max(requestedOffset, request.expiredOffset());
         return new CompactionPlanner(replica, clock).findExpiredOffset();
     }
 
@@ -70,15 +69,15 @@ requestedOffset = Math.max(requestedOffset, request.expiredOffset());
     }
 
     private void updateEpoch() {
-if (partitionEpoch != replica.getInfo().partitionEpoch()) {
-partitionEpoch = replica.getInfo().partitionEpoch();
-purgeOffset = 0;
-requestedOffset = 0;
-queryBackoffMs = MIN_BACKOFF_MS;
-}
-}
+        if (partitionEpoch != replica.getInfo().partitionEpoch()) {
+            partitionEpoch = replica.getInfo().partitionEpoch();
+            purgeOffset = 0;
+            requestedOffset = 0;
+            queryBackoffMs = MIN_BACKOFF_MS;
+        }
+    }
 
-private void queryPeers(long expiredOffset) {
+    private void queryPeers(long expiredOffset) {
         List<BrokerInfo> peers = new ArrayList<>();
         for (int brokerId : replica.getInfo().replicas()) {
             BrokerInfo peer = shard.findBroker(brokerId);
@@ -94,7 +93,7 @@ private void queryPeers(long expiredOffset) {
             return;
         }
         nextQueryMs = Long.MAX_VALUE;
-int queryEpoch = partitionEpoch;
+        int queryEpoch = partitionEpoch;
         List<Long> offsets = new ArrayList<>();
         for (BrokerInfo peer : peers) {
             ExpiryRequest request = new ExpiryRequest(replica.getId(), expiredOffset);

@@ -1,6 +1,5 @@
 package io.runflat.replication.follower;
 
-import io.runflat.storage.LogRanges;
 import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 
@@ -96,11 +96,11 @@ final class InboundStream {
     }
 
     void onPurgeOffset(long purgeOffset) {
-LogRanges ranges = replica.getLog().getRanges();
-ranges.setPeerPurgeOffset(Math.max(ranges.getPurgeOffset(), purgeOffset));
-}
+        LogRanges ranges = replica.getLog().getRanges();
+        ranges.setPeerPurgeOffset(Math.max(ranges.getPurgeOffset(), purgeOffset));
+    }
 
-void onLogStart(long leaderStartOffset) {
+    void onLogStart(long leaderStartOffset) {
         long startOffset = Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset());
         replica.getLog().advanceStartOffset(startOffset, () -> {
             durableStartOffset = Math.max(durableStartOffset, startOffset);

@@ -213,14 +213,14 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     }
 
     @Override
-public void onPurgeOffset(long streamId, long purgeOffset) {
-InboundStream stream = streams.get(streamId);
-if (stream != null) {
-stream.onPurgeOffset(purgeOffset);
-}
-}
+    public void onPurgeOffset(long streamId, long purgeOffset) {
+        InboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onPurgeOffset(purgeOffset);
+        }
+    }
 
-@Override
+    @Override
     public void onDiverged(long streamId, LogPosition epochEnd) {
         InboundStream stream = streams.remove(streamId);
         if (stream != null) {

@@ -172,15 +172,15 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
             return;
         }
         if (!positionChecked) {
-if (!checkPosition(message)) {
-return;
-}
-// Before any data, so that a follower with stale ranges never reports that it is complete.
-long purgeOffset = log.getRanges().getPurgeOffset();
-if (purgeOffset > 0) {
-LeaderMessages.writePurgeOffset(message, id, purgeOffset);
-}
-}
+            if (!checkPosition(message)) {
+                return;
+            }
+            // Before any data, so that a follower with stale ranges never reports that it is complete.
+            long purgeOffset = log.getRanges().getPurgeOffset();
+            if (purgeOffset > 0) {
+                LeaderMessages.writePurgeOffset(message, id, purgeOffset);
+            }
+        }
         if (!writeSnapshotIfNeeded(message)) {
             return;
         }

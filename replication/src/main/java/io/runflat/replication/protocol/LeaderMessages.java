@@ -18,7 +18,7 @@ public final class LeaderMessages {
     private static final byte CLOSED = 5;
     private static final byte SNAPSHOT_PIECE = 6;
     private static final byte SKIP = 7;
-private static final byte PURGE_OFFSET = 8;
+    private static final byte PURGE_OFFSET = 8;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -37,8 +37,8 @@ private static final byte PURGE_OFFSET = 8;
 
         void onLogStart(long streamId, long startOffset);
 
-/** Since version 2. Compaction may have removed the tombstones below {@code purgeOffset}. */
-void onPurgeOffset(long streamId, long purgeOffset);
+        /** Since version 2. Compaction may have removed the tombstones below {@code purgeOffset}. */
+        void onPurgeOffset(long streamId, long purgeOffset);
 
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
         void onDiverged(long streamId, LogPosition epochEnd);
@@ -88,10 +88,10 @@ void onPurgeOffset(long streamId, long purgeOffset);
     }
 
     public static void writePurgeOffset(ByteBuf message, long streamId, long purgeOffset) {
-Fields.writeEntryHeader(message, PURGE_OFFSET, streamId).writeLong(purgeOffset);
-}
+        Fields.writeEntryHeader(message, PURGE_OFFSET, streamId).writeLong(purgeOffset);
+    }
 
-public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
+    public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
         Fields.writePosition(Fields.writeEntryHeader(message, DIVERGED, streamId), epochEnd);
     }
 
@@ -117,7 +117,7 @@ public static void writeDiverged(ByteBuf message, long streamId, LogPosition epo
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
                 case PURGE_OFFSET -> handler.onPurgeOffset(streamId, Fields.readLong(message));
-case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
+                case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {
                     Fields.requireBytes(message, Byte.BYTES);
                     handler.onStreamClosed(streamId, message.readBoolean() ? SessionKind.LIVE : SessionKind.CATCH_UP);

@@ -1,12 +1,12 @@
 package io.runflat.replication.repair;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Objects;
 import io.runflat.replication.protocol.RepairRequest;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Visits the corrupt, lost and stale ranges of a log in offset order. */
@@ -66,6 +66,9 @@ final class RepairPlan implements FetchPlan {
     private @Nullable OffsetRange findDamagedRange(long offset) {
         OffsetRange corrupt = log.getDamage().findCorruptRange(offset);
         OffsetRange lost = log.getDamage().findLostRange(offset);
-        return Stream.of(log.getRanges().findStaleRange(offset), corrupt, lost).filter(Objects::nonNull).min(Comparator.comparingLong(OffsetRange::startOffset)).orElse(null);
+        return Stream.of(log.getRanges().findStaleRange(offset), corrupt, lost)
+                .filter(Objects::nonNull)
+                .min(Comparator.comparingLong(OffsetRange::startOffset))
+                .orElse(null);
     }
 }

@@ -88,10 +88,10 @@ final class Replica implements Partition, PartitionLog.Listener {
             return;
         }
         if (info.forcedElectionEpoch() != previous.forcedElectionEpoch()) {
-// The peer that had removed tombstones may be gone with its data.
-log.getRanges().setPeerPurgeOffset(0);
-}
-if (info.leaderEpoch() != previous.leaderEpoch()) {
+            // The peer that had removed tombstones may be gone with its data.
+            log.getRanges().setPeerPurgeOffset(0);
+        }
+        if (info.leaderEpoch() != previous.leaderEpoch()) {
             stopRole();
             startRole();
         } else if (leader != null) {
@@ -169,11 +169,11 @@ if (info.leaderEpoch() != previous.leaderEpoch()) {
     }
 
     @Override
-public void onStaleRangeFound() {
-repairer.requestRepair();
-}
+    public void onStaleRangeFound() {
+        repairer.requestRepair();
+    }
 
-@Override
+    @Override
     public PartitionId getId() {
         return state.getId();
     }
@@ -276,11 +276,12 @@ repairer.requestRepair();
             return ReadStatus.FAILED;
         }
         OffsetRange stale = log.getRanges().findStaleRange(offset);
-if (stale != null && stale.startOffset() <= offset) {
-return ReadStatus.PENDING;
-}
-long endOffset = stale != null ? stale.startOffset() : log.getCommittedOffset();
-ReadStatus status = offset >= endOffset ? ReadStatus.OK : log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
+        if (stale != null && stale.startOffset() <= offset) {
+            return ReadStatus.PENDING;
+        }
+        long endOffset = stale != null ? stale.startOffset() : log.getCommittedOffset();
+        ReadStatus status =
+                offset >= endOffset ? ReadStatus.OK : log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
         if (status == ReadStatus.ABSENT) {
             repairer.fetchForReader(offset);
             return ReadStatus.PENDING;

@@ -94,7 +94,9 @@ public final class ReplicaState {
 
     /** Returns whether the log has no absent or stale range, and would have no absent one after a crash. */
     public boolean isComplete() {
-        return log.getRanges().isComplete() && log.getRanges().getContiguousDurableOffset() >= log.getDurableOffset() && log.getRanges().findStaleRange(0) == null;
+        return log.getRanges().isComplete()
+                && log.getRanges().getContiguousDurableOffset() >= log.getDurableOffset()
+                && log.getRanges().findStaleRange(0) == null;
     }
 
     /** A leader backfills even as a temporary substitute, since consumers read from it. */

@@ -1,9 +1,9 @@
 package io.runflat.simulator.check;
 
-import io.netty.buffer.Unpooled;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
@@ -39,8 +39,8 @@ public final class HistoryChecker {
     private final Set<TopicId> producedTopicIds = new HashSet<>();
     private final Set<Long> producerIds = new HashSet<>();
     private final Set<TopicId> compactedTopicIds = new HashSet<>();
-private final KeyValueChecker keyValueChecker = new KeyValueChecker();
-private final LongSupplier nowMs;
+    private final KeyValueChecker keyValueChecker = new KeyValueChecker();
+    private final LongSupplier nowMs;
     private final long retentionMs;
     private long acknowledgmentCount;
 
@@ -57,18 +57,18 @@ private final LongSupplier nowMs;
     }
 
     public KeyValueChecker getKeyValueChecker() {
-return keyValueChecker;
-}
+        return keyValueChecker;
+    }
 
-public long getAcknowledgmentCount() {
+    public long getAcknowledgmentCount() {
         return acknowledgmentCount;
     }
 
     /** Called for each topic before any broker knows it. Repeated calls have no effect. */
     public void registerTopic(TopicId topicId, String name, int partitionCount) {
         if (name.equals(KeyValueChecker.TOPIC_NAME)) {
-compactedTopicIds.add(topicId);
-} else if (!name.equals(TopicInfo.OFFSETS_TOPIC_NAME) && producedTopicIds.add(topicId)) {
+            compactedTopicIds.add(topicId);
+        } else if (!name.equals(TopicInfo.OFFSETS_TOPIC_NAME) && producedTopicIds.add(topicId)) {
             for (int index = 0; index < partitionCount; index++) {
                 getLogsByName(name, index).add(getLog(new PartitionId(topicId, index)));
             }
@@ -137,14 +137,16 @@ compactedTopicIds.add(topicId);
     public long checkFetchedBatches(PartitionId partitionId, ByteBuf source, long offset, long highWatermark) {
         long nextOffset = offset;
         for (int index = 0; index < source.writerIndex(); index += RecordBatches.getSize(source, index)) {
-            if (index == 0 && compactedTopicIds.contains(partitionId.topicId()) && RecordBatches.getBaseOffset(source, 0) > offset) {
-// The broker has left out a gap batch.
-nextOffset = RecordBatches.getBaseOffset(source, 0);
-ByteBuf gap = Unpooled.buffer();
-RecordBatches.writeEmptyBatch(gap, 0, offset, (int) (nextOffset - offset));
-keyValueChecker.checkBatch(this, gap, 0, getLog(partitionId).getEndOffset());
-}
-checkBatch(this, partitionId, source, index, source.writerIndex(), nextOffset, index == 0, highWatermark);
+            if (index == 0
+                    && compactedTopicIds.contains(partitionId.topicId())
+                    && RecordBatches.getBaseOffset(source, 0) > offset) {
+                // The broker has left out a gap batch.
+                nextOffset = RecordBatches.getBaseOffset(source, 0);
+                ByteBuf gap = Unpooled.buffer();
+                RecordBatches.writeEmptyBatch(gap, 0, offset, (int) (nextOffset - offset));
+                keyValueChecker.checkBatch(this, gap, 0, getLog(partitionId).getEndOffset());
+            }
+            checkBatch(this, partitionId, source, index, source.writerIndex(), nextOffset, index == 0, highWatermark);
             nextOffset = RecordBatches.getEndOffset(source, index);
         }
         return nextOffset;
@@ -155,7 +157,9 @@ checkBatch(this, partitionId, source, index, source.writerIndex(), nextOffset, i
         long[] nextOffset = {offset};
         ReadStatus status = partition.read(offset, maxBytes, true, (source, index, length, _) -> {
             for (int next = index; next < index + length; next += RecordBatches.getSize(source, next)) {
-                checkBatch(partition, partition.getId(),
+                checkBatch(
+                        partition,
+                        partition.getId(),
                         source,
                         next,
                         index + length,
@@ -211,7 +215,9 @@ checkBatch(this, partitionId, source, index, source.writerIndex(), nextOffset, i
     }
 
     /** The batch at {@code index} must start at {@code offset}, or contain it if it is the {@code first} of a read. */
-    private void checkBatch(Object origin, PartitionId partitionId,
+    private void checkBatch(
+            Object origin,
+            PartitionId partitionId,
             ByteBuf source,
             int index,
             int endIndex,
@@ -236,10 +242,10 @@ checkBatch(this, partitionId, source, index, source.writerIndex(), nextOffset, i
                 highWatermark);
         CommittedLog log = getLog(partitionId);
         if (compactedTopicIds.contains(partitionId.topicId())) {
-keyValueChecker.checkBatch(origin, source, index, Math.max(highWatermark, log.getEndOffset()));
-return;
-}
-int size = RecordBatches.getSize(source, index);
+            keyValueChecker.checkBatch(origin, source, index, Math.max(highWatermark, log.getEndOffset()));
+            return;
+        }
+        int size = RecordBatches.getSize(source, index);
         if (producedTopicIds.contains(partitionId.topicId())) {
             int batchId = BatchEncoding.getBatchId(source, index);
             ByteBuffer content = source.nioBuffer(index + CONTENT_INDEX, size - CONTENT_INDEX);

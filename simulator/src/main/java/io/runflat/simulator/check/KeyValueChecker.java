@@ -73,7 +73,11 @@ public final class KeyValueChecker {
                     && offset >= knownStartOffset
                     && entriesByOffset.lastKey() + 1 >= committedEndOffset;
             if (isLast) {
-                checkPromise(entry.value() == null, "P1: compaction has removed %s, the last record of its key, at offset %d", entry, offset);
+                checkPromise(
+                        entry.value() == null,
+                        "P1: compaction has removed %s, the last record of its key, at offset %d",
+                        entry,
+                        offset);
                 CodeProbes.recordHit("client.tombstone_found_removed");
                 purgedOffsets.put(entry.key(), offset);
             }

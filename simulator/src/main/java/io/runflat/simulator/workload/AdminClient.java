@@ -1,6 +1,5 @@
 package io.runflat.simulator.workload;
 
-import io.runflat.simulator.check.KeyValueChecker;
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.common.PartitionId;
@@ -18,6 +17,7 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.simulator.check.HistoryChecker;
+import io.runflat.simulator.check.KeyValueChecker;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
@@ -39,8 +39,8 @@ public final class AdminClient extends SimulatedClient {
     private final HistoryChecker history;
     private final List<String> topicNames;
 
-/** Includes the compacted topic, which is neither deleted nor trimmed. */
-private final List<String> createdNames;
+    /** Includes the compacted topic, which is neither deleted nor trimmed. */
+    private final List<String> createdNames;
 
     private final List<TopicId> deletedTopicIds = new ArrayList<>();
 
@@ -48,10 +48,10 @@ private final List<String> createdNames;
         super(cluster, STEP_INTERVAL_MS);
         this.history = history;
         this.topicNames = topicNames;
-this.createdNames = new ArrayList<>(topicNames);
-if (hasTable) {
-createdNames.add(KeyValueChecker.TOPIC_NAME);
-}
+        this.createdNames = new ArrayList<>(topicNames);
+        if (hasTable) {
+            createdNames.add(KeyValueChecker.TOPIC_NAME);
+        }
     }
 
     @Override
@@ -153,12 +153,12 @@ createdNames.add(KeyValueChecker.TOPIC_NAME);
         settings.put("retention.ms", Long.toString(cluster.getConfig().retentionMs()));
         settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 256 << 10)));
         if (name.equals(KeyValueChecker.TOPIC_NAME)) {
-settings.put("cleanup.policy", "compact");
-settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 1 << 10, 32 << 10)));
-settings.put("segment.ms", Integer.toString(Randomness.drawLogUniform(random, 100, 3_000)));
-settings.put("delete.retention.ms", Integer.toString(Randomness.drawLogUniform(random, 1, 2_000)));
-settings.put("min.cleanable.dirty.ratio", Double.toString(random.nextDouble(0.6)));
-} else if (cluster.getConfig().retentionMs() < 0 && random.nextInt(4) == 0) {
+            settings.put("cleanup.policy", "compact");
+            settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 1 << 10, 32 << 10)));
+            settings.put("segment.ms", Integer.toString(Randomness.drawLogUniform(random, 100, 3_000)));
+            settings.put("delete.retention.ms", Integer.toString(Randomness.drawLogUniform(random, 1, 2_000)));
+            settings.put("min.cleanable.dirty.ratio", Double.toString(random.nextDouble(0.6)));
+        } else if (cluster.getConfig().retentionMs() < 0 && random.nextInt(4) == 0) {
             settings.put("retention.bytes", Integer.toString(Randomness.drawLogUniform(random, 4 << 10, 128 << 10)));
         }
         var topic = new CreateTopicsRequest.Topic(

@@ -76,7 +76,8 @@ public final class TableClient extends SimulatedClient {
                 .map(entry -> new SimpleRecord(0, entry.key().getBytes(US_ASCII), encodeText(entry.value())))
                 .toArray(SimpleRecord[]::new);
         Compression codec = random.nextInt(4) == 0 ? Compression.gzip().build() : Compression.NONE;
-        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(producer.getRequestTimeoutMs());
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(producer.getRequestTimeoutMs());
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
                         .setName(TOPIC_NAME)
@@ -86,7 +87,13 @@ public final class TableClient extends SimulatedClient {
         producing = true;
         producer.sendRequest(leaderId, request, ProduceResponseData.class, response -> {
             producing = false;
-            var result = response == null ? null : response.responses().iterator().next().partitionResponses().getFirst();
+            var result = response == null
+                    ? null
+                    : response.responses()
+                            .iterator()
+                            .next()
+                            .partitionResponses()
+                            .getFirst();
             if (result == null || result.errorCode() != Errors.NONE.code()) {
                 metadata.requestRefresh();
                 return;
@@ -112,14 +119,19 @@ public final class TableClient extends SimulatedClient {
 
     private void handleFetchResponse(@Nullable FetchResponseData response) {
         fetching = false;
-        var result = response == null || response.responses().isEmpty() ? null : response.responses().getFirst().partitions().getFirst();
+        var result = response == null || response.responses().isEmpty()
+                ? null
+                : response.responses().getFirst().partitions().getFirst();
         if (result == null || result.errorCode() != Errors.NONE.code()) {
             metadata.requestRefresh();
             return;
         }
         if (result.records() instanceof MemoryRecords records && result.highWatermark() >= 0) {
             fetchOffset = history.checkFetchedBatches(
-                    metadata.getPartitionId(0), Unpooled.wrappedBuffer(records.buffer()), fetchOffset, result.highWatermark());
+                    metadata.getPartitionId(0),
+                    Unpooled.wrappedBuffer(records.buffer()),
+                    fetchOffset,
+                    result.highWatermark());
         }
         if (fetchOffset == result.highWatermark()) {
             fetchOffset = 0;

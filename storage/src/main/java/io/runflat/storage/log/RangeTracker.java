@@ -129,16 +129,16 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
-public long getPurgeOffset() {
-return purgeGuard.getPurgeOffset();
-}
+    public long getPurgeOffset() {
+        return purgeGuard.getPurgeOffset();
+    }
 
-@Override
-public void setPeerPurgeOffset(long offset) {
-purgeGuard.setPeerPurgeOffset(offset);
-}
+    @Override
+    public void setPeerPurgeOffset(long offset) {
+        purgeGuard.setPeerPurgeOffset(offset);
+    }
 
-private long findFirstAbsentOffset() {
+    private long findFirstAbsentOffset() {
         List<AbsentRange> ranges = listAbsentRanges();
         return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().range().startOffset();
     }

@@ -3,6 +3,7 @@ package io.runflat.storage.log;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.EventLoop;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.EpochHistory;
@@ -82,7 +83,8 @@ final class ReplacementWriter implements RangeWriter {
 
     @Override
     public void appendData(ByteBuf data, Runnable onWritten) {
-        ByteBuf copy = memory.copyBuffer(data);
+        // A closed store has released its memory, and would not release a later copy.
+        ByteBuf copy = isWritable() ? memory.copyBuffer(data) : Unpooled.EMPTY_BUFFER;
         submitOperation(() -> {
             Segment target = segment;
             EpochHistory epochs = state.epochs.createCopy();
