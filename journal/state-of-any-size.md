@@ -53,7 +53,19 @@ Three brokers with 1,200 MiB disks at 10 MiB/s took 30 MB/s with `acks=0` for 48
 | Uncommitted data at most a fifth of the WAL | About 30 s | About 9 s |
 
 Writing uncommitted data only once, to side files, was not built: 768 MiB would still need minutes to drain. The checked client still saw gaps of
-about 15 s during the overload; their cause was not isolated.
+about 15 s during the overload.
+
+The debug log showed why. A checkpoint took 27 s, because the WAL's 2 MiB frames got 70% of the disk. The WAL used its last file
+15 s before that checkpoint ended, and committed nothing meanwhile. It is now held to its remaining space divided by twice the checkpoint's
+duration, and the uncommitted data to one second of that rate. A fixed time in that formula was rejected: it would slow a small, fast volume.
+
+| One run each | Seconds in a row without any acknowledgment | p99; highest latency | Longest gap on one partition | Records that the `acks=0` producer could send |
+|---|---|---|---|---|
+| Without the rate limit | 8 | 27 s; 30 s | 26 s | 328,000 |
+| With it | 1 | 9.2 s; 13 s | 10.7 s | 627,000 |
+
+The latency that remains is queueing in the WAL, which is first in, first out. Two replicas commit a batch, so the third one's backlog is not
+bounded by the uncommitted data, and it delays commits once that replica is needed.
 
 ## Log buffers
 

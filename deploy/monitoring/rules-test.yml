@@ -196,6 +196,16 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",instance="b1",directory="/data",severity="critical"}', value: 1}]
 
+  - name: RunflatFilesQuarantined
+    interval: 1m
+    input_series:
+      - {series: 'runflat_directory_quarantined_files{job="healthy",instance="b1",directory="/data"}', values: '9x10 0x30'}
+      - {series: 'runflat_directory_quarantined_files{job="faulty",instance="b1",directory="/data"}', values: '9x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatFilesQuarantined", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="b1",directory="/data",severity="warning"}', value: 1}]
+
   - name: RunflatRecordsLost
     interval: 1m
     input_series:

@@ -145,6 +145,14 @@ groups:
           summary: "Replicas in {{ $labels.directory }} on {{ $labels.instance }} have damage that is not repaired."
           description: "Start the other replicas that `runflat cluster status` lists, and replace none of their disks."
 
+      - alert: RunflatFilesQuarantined
+        expr: runflat_directory_quarantined_files > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} keeps files that recovery could not use."
+          description: "They may be the last copy of some records, and are deleted once its replicas are in sync again. After a forced election, delete its quarantine directory when you no longer need it, and restart the broker."
+
       - alert: RunflatRecordsLost
         expr: increase(runflat_lost_ranges_total[15m]) > 0 or runflat_lost_ranges_total > 0 unless runflat_lost_ranges_total offset 15m
         labels: {severity: critical}

@@ -112,6 +112,11 @@ final class TestDirectory implements DataDirectory {
     }
 
     @Override
+    public int getQuarantinedFileCount() {
+        return 0;
+    }
+
+    @Override
     public void releaseQuarantinedFiles(Supplier<Set<PartitionId>> unconfirmedPartitions) {}
 
     @Override

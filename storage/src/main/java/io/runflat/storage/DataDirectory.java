@@ -48,6 +48,9 @@ public interface DataDirectory {
     /** The partitions whose logs have known {@link LogDamage damage}. */
     List<PartitionId> getDamagedPartitions();
 
+    /** The files that recovery could not use and that {@link #releaseQuarantinedFiles} has not released. */
+    int getQuarantinedFileCount();
+
     /** Durably replaces the ID with a random one and keeps the data. Allowed only before {@link #start}. */
     CompletableFuture<Void> replaceId();
 

@@ -159,7 +159,7 @@ final class ProducerTableTest {
         recordBatch(2, 0, 0, 1, 14, 0);
         table.advanceCommittedOffset(15);
 
-        table.removeBatchesFrom(12);
+        table.removeBatchesFrom(12, 0);
 
         assertThat(classifyBatch(1, 0, 1, 1)).isEqualTo(11);
         assertThat(classifyBatch(1, 0, 2, 1)).isEqualTo(NEXT_IN_SEQUENCE);

@@ -267,8 +267,12 @@ final class RecoveryTest {
                 .anyMatch(file -> file.toString().contains(SimulatedStorage.getPartitionId(1) + "_"))
                 .anyMatch(file -> file.endsWith("checkpoint"));
 
+        assertThat(storage.directory.getQuarantinedFileCount())
+                .isPositive()
+                .isEqualTo(listQuarantine().size());
         releaseQuarantine();
         assertThat(listQuarantine()).isEmpty();
+        assertThat(storage.directory.getQuarantinedFileCount()).isZero();
     }
 
     private void releaseQuarantine(int... unconfirmedIndexes) {

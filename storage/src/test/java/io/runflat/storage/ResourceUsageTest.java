@@ -76,6 +76,23 @@ final class ResourceUsageTest {
     }
 
     @Test
+    void walKeepsCommittingDuringASlowCheckpoint() {
+        storage.config = storage.config.withMemoryBudget(8 << 20);
+        PartitionLog log = storage.startDirectory().createLog(0);
+        storage.appendCommittedBatches(log, 2_000, 900);
+        storage.backgroundLoop.setLatencyNanos(50_000_000, 50_000_000);
+
+        long maxLatencyMs = 0;
+        for (int count = 0; count < 1_000; count++) {
+            long startMs = storage.process.getWallClockMs();
+            storage.appendCommittedBatches(log, 1, 900);
+            maxLatencyMs = Math.max(maxLatencyMs, storage.process.getWallClockMs() - startMs);
+        }
+
+        assertThat(maxLatencyMs).isLessThan(200);
+    }
+
+    @Test
     void checkpointsSyncNoSegmentForTricklingLogs() {
         storage.config = storage.config.withMemoryBudget(4 << 20);
         storage.startDirectory();

@@ -57,7 +57,11 @@ public final class MetadataWriter {
         if (!closed && !batch.isEmpty() && (hasCapacity || isBatchLarge())) {
             byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, ++appendedVersion, batch);
             batch = new ArrayList<>();
-            log.append(term, entry);
+            if (state.getClusterVersion() == 1) {
+                log.appendVersion1(term, entry);
+            } else {
+                log.append(term, entry);
+            }
         }
     }
 

@@ -45,9 +45,9 @@ final class EntryWriter {
                 .factory());
     }
 
-    void appendEntry(long term, byte[] entry) {
+    void appendRaftEntries(long term, Iterable<byte[]> raftEntries) {
         submitTask(() -> {
-            for (byte[] raftEntry : EntryFragments.splitEntry(entry)) {
+            for (byte[] raftEntry : raftEntries) {
                 writeEntry(term, raftEntry);
             }
         });

@@ -79,10 +79,10 @@ final class QuorumMember {
     }
 
     /** Thread-safe. Before Ratis runs, this member leads no term, so the entry is dropped. */
-    void appendEntry(long term, byte[] entry) {
+    void appendRaftEntries(long term, Iterable<byte[]> raftEntries) {
         EntryWriter currentWriter = writer;
         if (currentWriter != null) {
-            currentWriter.appendEntry(term, entry);
+            currentWriter.appendRaftEntries(term, raftEntries);
         }
     }
 

@@ -7,6 +7,7 @@ import io.runflat.common.file.FileSystem;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.transport.Transport;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -71,9 +72,18 @@ public final class RatisMetadataLog implements MetadataLog {
     /** An entry above 32 MiB, or too many uncommitted entries, end the leadership of {@code term}. */
     @Override
     public void append(long term, byte[] entry) {
+        appendRaftEntries(term, EntryFragments.splitEntry(entry));
+    }
+
+    @Override
+    public void appendVersion1(long term, byte[] entry) {
+        appendRaftEntries(term, List.of(entry));
+    }
+
+    private void appendRaftEntries(long term, Iterable<byte[]> raftEntries) {
         QuorumMember currentMember = member;
         if (currentMember != null) {
-            currentMember.appendEntry(term, entry);
+            currentMember.appendRaftEntries(term, raftEntries);
         }
     }
 

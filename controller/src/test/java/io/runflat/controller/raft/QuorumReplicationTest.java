@@ -55,6 +55,20 @@ class QuorumReplicationTest {
     }
 
     @Test
+    void refusesAnOversizedEntryOfVersion1InsteadOfFragmentingIt() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            quorum.startAllMembers();
+            TestMember leader = quorum.waitForLeader();
+            long term = leader.getLeadership().term();
+            leader.appendVersion1Entry(term, "oversized", RatisSettings.MAX_ENTRY_BYTES + (1 << 20));
+            waitUntil("the next term", () -> leader.getLeadership().term() > term);
+
+            quorum.commitEntries(1);
+            assertThat(leader.getEntries()).doesNotContain("oversized");
+        }
+    }
+
+    @Test
     void commitsAnEntryAboveTheLimitsOfRatis() throws Exception {
         // One member, because an election would rightly drop the entry.
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {

@@ -102,8 +102,17 @@ final class TestMember implements MetadataLog.Listener {
 
     /** The entry is {@code name}, padded with zeros to {@code size} bytes. */
     void appendEntry(long term, String name, int size) {
-        byte[] entry = Arrays.copyOf(name.getBytes(StandardCharsets.US_ASCII), Math.max(size, name.length()));
+        byte[] entry = createEntry(name, size);
         controllerLoop.execute(() -> log.append(term, entry));
+    }
+
+    void appendVersion1Entry(long term, String name, int size) {
+        byte[] entry = createEntry(name, size);
+        controllerLoop.execute(() -> log.appendVersion1(term, entry));
+    }
+
+    private static byte[] createEntry(String name, int size) {
+        return Arrays.copyOf(name.getBytes(StandardCharsets.US_ASCII), Math.max(size, name.length()));
     }
 
     void addBrokerPosition(Position brokerPosition) {

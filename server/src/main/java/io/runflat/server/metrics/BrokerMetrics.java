@@ -139,6 +139,10 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
                 directory.map(open -> open.getDamagedPartitions().size()).orElse(0),
                 path);
         scrape.addValue(
+                Metric.DIRECTORY_QUARANTINED_FILES,
+                directory.map(DataDirectory::getQuarantinedFileCount).orElse(0),
+                path);
+        scrape.addValue(
                 Metric.DIRECTORY_PINNED_BYTES,
                 directory.map(DataDirectory::getPinnedBytes).orElse(0L),
                 path);

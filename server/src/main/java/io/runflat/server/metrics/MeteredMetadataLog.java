@@ -65,9 +65,19 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
 
     @Override
     public void append(long term, byte[] entry) {
+        recordAppend(term);
+        delegate.append(term, entry);
+    }
+
+    @Override
+    public void appendVersion1(long term, byte[] entry) {
+        recordAppend(term);
+        delegate.appendVersion1(term, entry);
+    }
+
+    private void recordAppend(long term) {
         appendTerm = term;
         appendTimesNanos.add(clock.getMonotonicNanos());
-        delegate.append(term, entry);
     }
 
     @Override

@@ -91,6 +91,7 @@ enum Metric {
             BROKER, COUNTER, "Batches of new producers that were refused at their topic's limit of producer IDs."),
     SCRUB_PASSES_TOTAL(BROKER, COUNTER, "Completed passes of the checksum scrub over a shard's logs in one directory."),
     DIRECTORY_DAMAGED_REPLICAS(BROKER, GAUGE, "Replicas with damage that is not repaired.", "directory"),
+    DIRECTORY_QUARANTINED_FILES(BROKER, GAUGE, "Files that recovery could not use and has kept.", "directory"),
     ISR_SHRINK_PROPOSALS_TOTAL(
             BROKER, COUNTER, "Proposals of this broker's leaders to remove a lagging or disconnected follower."),
     GROUP_MEMORY_BYTES(BROKER, GAUGE, "Estimated heap of the consumer groups, which `group.memory.bytes` limits."),

@@ -74,6 +74,7 @@ public final class Checkpointer {
                         || services.walFiles().needsCheckpoint(context.status().isFull()))) {
             Attempt started = new Attempt(services.walWriter().getCursor(), new CheckpointWriter(context, staging));
             attempt = started;
+            services.walWriter().getRateLimit().recordCheckpointStart();
             stores.forEach(store -> store.collectImages(started));
         }
     }
@@ -191,6 +192,7 @@ public final class Checkpointer {
             }
             writer.close();
             attempt = null;
+            services.walWriter().getRateLimit().recordCheckpointEnd();
             if (!aborted) {
                 background.submitTask(0, Checkpointer.this::startCheckpointIfNeeded);
             }

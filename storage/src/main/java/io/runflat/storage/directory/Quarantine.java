@@ -41,6 +41,8 @@ final class Quarantine {
     /** By the ID of their partition. The checkpoint and the WAL files belong to all partitions, and have an empty key. */
     private final Map<String, List<Path>> filesByPartition = new TreeMap<>();
 
+    private volatile int fileCount;
+
     Quarantine(DirectoryContext context) {
         this.context = context;
         this.fileSystem = context.fileSystem();
@@ -86,11 +88,17 @@ final class Quarantine {
                         .add(root.resolve(incident).resolve(name));
             }
         }
-        if (!filesByPartition.isEmpty()) {
+        fileCount = filesByPartition.values().stream().mapToInt(List::size).sum();
+        if (fileCount > 0) {
             LOGGER.warn(
                     "{} has files that recovery could not use. They are deleted once other replicas are known to hold their data. After a forced election they stay until you delete them",
                     root);
         }
+    }
+
+    /** The files that were found at start-up and have not been released. Thread-safe. */
+    int getFileCount() {
+        return fileCount;
     }
 
     /** Replaces the previous request. Thread-safe. */
@@ -113,6 +121,7 @@ final class Quarantine {
                 released.addAll(filesByPartition.remove(key));
             }
         }
+        fileCount = filesByPartition.values().stream().mapToInt(List::size).sum();
         return released;
     }
 }

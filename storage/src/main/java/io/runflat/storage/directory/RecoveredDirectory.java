@@ -137,6 +137,11 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     @Override
+    public int getQuarantinedFileCount() {
+        return quarantine.getFileCount();
+    }
+
+    @Override
     public void releaseQuarantinedFiles(Supplier<Set<PartitionId>> unconfirmedPartitions) {
         quarantine.requestRelease(unconfirmedPartitions);
     }

@@ -11,6 +11,10 @@ import java.util.List;
 public final class HistoryBuilder {
     private final List<LogPosition> markers = new ArrayList<>();
     private final ProducerTable producers = new ProducerTable();
+    /** The first {@code truncatedRowCount} rows have no batch at or above this offset. */
+    private long truncatedOffset = Long.MAX_VALUE;
+
+    private int truncatedRowCount;
 
     /** @throws io.runflat.common.MalformedDataException if the piece is invalid; this builder is then unusable */
     public HistoryBuilder addPiece(ByteBuf input, int formatVersion, long nowMs) {
@@ -29,6 +33,13 @@ public final class HistoryBuilder {
         }
         producers.decodePiece(input, formatVersion, nowMs);
         return this;
+    }
+
+    /** Forgets the batches at or above {@code offset}. A repeated call visits only the rows that were added since. */
+    public void removeBatchesFrom(long offset) {
+        producers.removeBatchesFrom(offset, offset == truncatedOffset ? truncatedRowCount : 0);
+        truncatedOffset = offset;
+        truncatedRowCount = producers.getProducerCount();
     }
 
     /** Returns {@link LogPosition#EMPTY} if there is no marker. */

@@ -101,12 +101,12 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     /**
-     * Forgets the batches at or above {@code offset}. A decoded table needs this if it is ahead of its log, because the
+     * Forgets the batches at or above {@code offset}, in the rows from {@code firstRow} on. A decoded table needs this if it is ahead of its log, because the
      * log may never receive those batches. It records the ones that do arrive.
      */
-    public void removeBatchesFrom(long offset) {
+    public void removeBatchesFrom(long offset, int firstRow) {
         truncateTo(offset);
-        for (int row = 0; row < rows.getRowCount(); row++) {
+        for (int row = firstRow; row < rows.getRowCount(); row++) {
             while (rows.getBatchCount(row) > 0 && rows.getBaseOffset(row, rows.getNewestSlot(row)) >= offset) {
                 long runLength = rows.getRunLength(row) - rows.getRecordCount(row, rows.getNewestSlot(row));
                 rows.setState(row, runLength, rows.getEpoch(row), rows.getBatchCount(row) - 1, rows.locateSlot(row, 1));

@@ -145,7 +145,6 @@ public final class LogState {
                 lastEpoch,
                 sourceEpoch);
         installReceivedHistory(start);
-        producers.removeBatchesFrom(start.offset());
         appendHole(start.offset(), absentBytes, Long.MAX_VALUE);
         long firstMarkerOffset = Objects.requireNonNull(epochs.findNextMarker(LogPosition.NO_EPOCH))
                 .offset();
@@ -276,7 +275,6 @@ public final class LogState {
     /** Continues from {@code start} with the received history. Returns the removed segments. */
     List<Segment> resetTo(LogPosition start) {
         installReceivedHistory(start);
-        producers.removeBatchesFrom(start.offset());
         startOffset = start.offset();
         firstBatchOffset = start.offset();
         return discardData(start.offset());
@@ -292,6 +290,7 @@ public final class LogState {
                 lastMarker,
                 start);
         receivedHistory = null;
+        history.removeBatchesFrom(start.offset());
         history.moveTo(epochs, producers);
         if (epochs.getEndEpoch() < start.epoch()) {
             epochs.appendMarker(start.epoch(), start.offset());
@@ -331,9 +330,9 @@ public final class LogState {
         if (formatVersion == FormatVersion.FIRST) {
             parts.history.addPiece(input, formatVersion, nowMs);
         }
-        parts.history.moveTo(epochs, producers);
         // The table of a version 1 follower may be ahead of its log.
-        producers.removeBatchesFrom(committedOffset);
+        parts.history.removeBatchesFrom(committedOffset);
+        parts.history.moveTo(epochs, producers);
         extents.decodeExtents(partitionId, input, formatVersion);
         for (ByteBuf run : parts.unflushedRuns) {
             if (run.isReadable(RecordBatches.HEADER_SIZE)) {

@@ -122,7 +122,10 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public boolean exceedsUncommittedLimit(int sizeBytes) {
         long uncommittedBytes = state.tail.getUncommittedBytes();
-        long shardLimitBytes = shard.config.wal().getUncommittedLimitBytes()
+        // The WAL is first in, first out, so more than a second of its rate would only delay the other logs.
+        long shardLimitBytes = Math.min(
+                        shard.config.wal().getUncommittedLimitBytes(),
+                        shard.services.walWriter().getRateLimit().getBytesPerSecond())
                 / shard.memory.getBudget().getShardCount();
         return uncommittedBytes > 0
                 && (uncommittedBytes + sizeBytes > shard.config.memory().getUncommittedLimitBytesPerLog()
@@ -199,6 +202,8 @@ final class WalBackedLog implements PartitionLog {
         long nowMs = shard.getTickTimeMs();
         HistoryBuilder history = state.addSnapshotPiece(
                 piece.isFirst(), Unpooled.wrappedBuffer(piece.history()), piece.formatVersion(), nowMs);
+        // Done for each piece, so that installing the history does not visit all rows in one turn of the loop.
+        history.removeBatchesFrom(piece.start().offset());
         journal.logMutation(
                 EntryHeader.Type.SNAPSHOT_PIECE,
                 Unpooled.buffer()

@@ -97,6 +97,11 @@ public final class WalFilePool {
         return file;
     }
 
+    /** How many more files may become live before a checkpoint must free some. */
+    synchronized int getRemainingCount() {
+        return Math.max(0, maxFileCount - liveFiles.size());
+    }
+
     synchronized int getFreeCount() {
         return freeFiles.size();
     }

@@ -5,11 +5,13 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
+import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,11 @@ public final class WalWriter {
     /** A commit into a sparse file also commits the file system's journal, which multiplies its disk operations. */
     private static final int SHARED_INTERVAL_FACTOR = 4;
 
+    /** Under the rate limit, a frame has the bytes of one such interval, and the next commit follows at most this much later. */
+    private static final long LIMITED_INTERVAL_MS = 100;
+
     private final DirectoryContext context;
+    private final WalRateLimit rateLimit;
     private final EventLoop loop;
     private final WalFilePool files;
     private final long salt;
@@ -35,6 +41,9 @@ public final class WalWriter {
 
     private @Nullable FileHandle openFile;
     private long largeBatchBytesInFile;
+    /** The size of the current frame that the rate limit allows, or 0 if the limit does not apply. */
+    private long limitedFrameBytes;
+
     private volatile WalCursor cursor;
     private final AtomicLong writtenEntryBytes = new AtomicLong();
     private volatile long durableMetadataVersion;
@@ -54,7 +63,15 @@ public final class WalWriter {
         this.cursor = cursor;
         this.durableMetadataVersion = metadataVersion;
         this.requestedMetadataVersion = new AtomicLong(metadataVersion);
+        this.rateLimit = new WalRateLimit(
+                context.clock(),
+                (long) context.config().wal().maxFileCount()
+                        * context.config().wal().fileBytes());
         this.builder = new FrameBuilder(context.config().wal().maxFrameBytes());
+    }
+
+    public WalRateLimit getRateLimit() {
+        return rateLimit;
     }
 
     public void startWriting() {
@@ -132,7 +149,7 @@ public final class WalWriter {
         try {
             FileHandle file = openFileWithSpace();
             if (file != null) {
-                builder.fillFrame(cursor.file().sizeBytes() - cursor.position());
+                builder.fillFrame(chooseFrameBytes());
                 // Read after the entries were taken, so it is at least the version that preceded any of them.
                 long metadataVersion = requestedMetadataVersion.get();
                 writeFrame(file, builder.sealFrame(cursor.sequence(), metadataVersion, salt), metadataVersion);
@@ -162,6 +179,19 @@ public final class WalWriter {
     }
 
     /** A full disk has space only in the pre-written files. */
+    private int chooseFrameBytes() {
+        int fileBytes = cursor.file().sizeBytes() - cursor.position();
+        long remainingBytes = fileBytes
+                + (long) files.getRemainingCount() * context.config().wal().fileBytes();
+        if (!rateLimit.updateRate(remainingBytes)) {
+            limitedFrameBytes = 0;
+            return fileBytes;
+        }
+        CodeProbes.recordHit("storage.wal_rate_limited");
+        limitedFrameBytes = Blocks.alignUp(1 + rateLimit.getBytesPerSecond() / 1_000 * LIMITED_INTERVAL_MS);
+        return (int) Math.min(fileBytes, limitedFrameBytes);
+    }
+
     private boolean prefersSharedFile() {
         return largeBatchBytesInFile
                         > context.config().sharing().minFraction()
@@ -199,8 +229,11 @@ public final class WalWriter {
         durableMetadataVersion = metadataVersion;
         lastFrameHasMutation = builder.containsMutation();
         builder.reportDurableEntries();
-        long delayNanos = intervalNanos - latencyNanos;
-        if (delayNanos > 0 && !builder.isFull()) {
+        long limitedNanos = limitedFrameBytes == 0
+                ? 0
+                : TimeUnit.MILLISECONDS.toNanos(LIMITED_INTERVAL_MS) * frame.capacity() / limitedFrameBytes;
+        long delayNanos = Math.max(builder.isFull() ? 0 : intervalNanos, limitedNanos) - latencyNanos;
+        if (delayNanos > 0) {
             loop.scheduleNanos(delayNanos, commitTask);
         } else {
             loop.execute(commitTask);

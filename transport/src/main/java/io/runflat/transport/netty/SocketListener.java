@@ -2,6 +2,7 @@ package io.runflat.transport.netty;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.runflat.common.Endpoint;
+import io.runflat.common.TokenBucket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -28,7 +30,7 @@ public final class SocketListener implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
     private static final long ACCEPT_BACKOFF_MS = 1_000;
-    private static final long ACCEPT_WINDOW_MS = 4;
+    private static final long ACCEPT_BURST_MS = 4;
 
     private final Channel serverChannel;
 
@@ -100,10 +102,8 @@ public final class SocketListener implements AutoCloseable {
         private final NettyEventLoop acceptorLoop;
         private final List<NettyEventLoop> connectionLoops;
         private final ChannelInitializer<Channel> channelInitializer;
-        private final long maxWindowConnectionCount;
+        private final TokenBucket accepts;
         private int nextLoopIndex;
-        private int windowConnectionCount;
-        private boolean backingOff;
 
         Acceptor(
                 NettyEventLoop acceptorLoop,
@@ -113,7 +113,11 @@ public final class SocketListener implements AutoCloseable {
                 Consumer<Channel> initializer) {
             this.acceptorLoop = acceptorLoop;
             this.connectionLoops = List.copyOf(connectionLoops);
-            this.maxWindowConnectionCount = ACCEPT_WINDOW_MS * acceptsPerLoopAndMs * connectionLoops.size();
+            double acceptsPerMs = (double) acceptsPerLoopAndMs * connectionLoops.size();
+            this.accepts = new TokenBucket(
+                    1_000 * acceptsPerMs,
+                    ACCEPT_BURST_MS * acceptsPerMs,
+                    acceptorLoop.getClock().getMonotonicNanos());
             this.channelInitializer = new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
@@ -131,17 +135,17 @@ public final class SocketListener implements AutoCloseable {
             NettyEventLoop loop = connectionLoops.get(nextLoopIndex);
             nextLoopIndex = (nextLoopIndex + 1) % connectionLoops.size();
             loop.getNettyLoop().register(channel).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-            if (windowConnectionCount++ == 0) {
-                acceptorLoop.scheduleMs(ACCEPT_WINDOW_MS, () -> {
-                    windowConnectionCount = 0;
-                    updateAutoRead(context);
-                });
+            if (accepts.consumeTokens(1, acceptorLoop.getClock().getMonotonicNanos()) > 0) {
+                pauseAccepting(context, ACCEPT_BURST_MS);
             }
-            updateAutoRead(context);
         }
 
-        private void updateAutoRead(ChannelHandlerContext context) {
-            context.channel().config().setAutoRead(!backingOff && windowConnectionCount < maxWindowConnectionCount);
+        private void pauseAccepting(ChannelHandlerContext context, long pauseMs) {
+            ChannelConfig config = context.channel().config();
+            if (config.isAutoRead()) {
+                config.setAutoRead(false);
+                acceptorLoop.scheduleMs(pauseMs, () -> config.setAutoRead(true));
+            }
         }
 
         /** Accepting fails at the file descriptor limit, and the socket stays readable, so a retry would spin. */
@@ -151,12 +155,7 @@ public final class SocketListener implements AutoCloseable {
                     "Cannot accept connections on {}; check the limit of open files (ulimit -n): {}",
                     context.channel().localAddress(),
                     error.toString());
-            backingOff = true;
-            updateAutoRead(context);
-            acceptorLoop.scheduleMs(ACCEPT_BACKOFF_MS, () -> {
-                backingOff = false;
-                updateAutoRead(context);
-            });
+            pauseAccepting(context, ACCEPT_BACKOFF_MS);
         }
     }
 }
