@@ -112,7 +112,11 @@ final class CongestionController {
         parts.get(1).recordDelay(walDelayMs, gain, excess > 0);
         parts.get(2).recordDelay(peerDelayMs, gain, excess > 0);
         if (excess == MAX_EXCESS) {
-            reduceLimit(Collections.max(parts, Comparator.comparingDouble(part -> part.excessMs)).reason, nowNanos);
+            // An append that has waited since before the last reduction cannot show its effect, so a stall causes only
+            // one.
+            if (walWaitNanos < nowNanos - reductionNanos) {
+                reduceLimit(Collections.max(parts, Comparator.comparingDouble(part -> part.excessMs)).reason, nowNanos);
+            }
             excess = 0;
         }
     }

@@ -152,6 +152,19 @@ final class BackgroundBudgetTest {
     }
 
     @Test
+    void oneStallCausesOnlyOneReduction() {
+        startAppends(100);
+        runWork(3_000, WorkClass.REPLAY);
+        for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs++) {
+            walWaitNanos += MILLISECOND;
+            runWork(1, WorkClass.REPLAY);
+        }
+        walWaitNanos = 0;
+
+        assertThat(runWork(1_000, WorkClass.REPLAY)).isGreaterThan(UNLIMITED_MB_PER_SECOND * 3 / 4);
+    }
+
+    @Test
     void waitingClassesShareTheLimitByWeight() {
         startAppends(100);
         hasBacklog = true;
