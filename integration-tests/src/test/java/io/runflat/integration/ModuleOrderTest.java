@@ -91,18 +91,25 @@ class ModuleOrderTest {
 
     @Test
     void simulatedCodeUsesNoSocketsOrThreads() {
+        String[] simulatedPackages =
+                toPackages(List.of("server.node", "groups", "replication", "controller", "metadata", "storage"));
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages(
-                        List.of("server.node", "groups", "replication", "controller", "metadata", "storage")))
+                .resideInAnyPackage(simulatedPackages)
+                .and()
+                .resideOutsideOfPackage("io.runflat.controller.raft..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("io.netty.channel..", "io.runflat.transport.netty..", "java.net..")
+                .check(PRODUCT);
+        noClasses()
+                .that()
+                .resideInAnyPackage(simulatedPackages)
                 .and()
                 .resideOutsideOfPackage("io.runflat.controller.raft..")
                 .and()
                 .doNotHaveSimpleName("LocalFileSystem")
                 .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage("io.netty.channel..", "io.runflat.transport.netty..", "java.net..")
-                .orShould()
                 .dependOnClassesThat()
                 .belongToAnyOf(Thread.class)
                 .check(PRODUCT);

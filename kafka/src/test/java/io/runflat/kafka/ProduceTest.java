@@ -317,6 +317,18 @@ class ProduceTest {
         assertThat(produceBatch(createBatch(2))).isEqualTo(Errors.NONE);
     }
 
+    /** Attempts count only on one connection, so each needs its own history. */
+    @Test
+    void refusalOnOneConnectionDoesNotAffectAnother() {
+        partition.appendError = PartitionError.STORAGE_ERROR;
+        assertThat(produceBatch(createBatch(1))).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+        partition.appendError = PartitionError.NONE;
+
+        broker.connectClient().callApi(createProduce(topic, createBatch(2)), 13, ProduceResponseData.class);
+
+        assertThat(partition.batches).hasSize(1);
+    }
+
     @Test
     void refusesPipelinedBatchesForAsLongAsTheRefusalIsUnsent() {
         broker.getPartition(topic, 1).autoCommit = false;

@@ -89,6 +89,17 @@ class CommitRuleTest {
     }
 
     @Test
+    void leaderWithoutALeaseFailsAnAppendWithinTwoSecondsWhenBothFollowersAreSilent() {
+        cluster.isolate(1);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(result.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.waitForResult(leader.append(8)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
     void refusesWritesWithinTwoSecondsWhenBothFollowersAreSilent() {
         cluster.getBroker(1).grantLease(60_000);
         cluster.isolate(1);

@@ -51,6 +51,19 @@ final class DirectoryHealthTest {
     }
 
     @Test
+    void degradedDirectoryLimitsBackgroundWork() {
+        storage.walLoop.setStalled(true);
+        for (int step = 0; step < 280; step++) {
+            storage.appendBatch(log, 100);
+            storage.getStore(0).requestBudget(WorkClass.CATCH_UP, 1 << 20, () -> {});
+            storage.scheduler.runForMs(10);
+        }
+
+        assertThat(storage.directory.getHealth()).isEqualTo(DEGRADED);
+        assertThat(storage.directory.getBackgroundLimit().reason()).isEqualTo(BackgroundLimit.Reason.WRITE_BACKLOG);
+    }
+
+    @Test
     void lateShardDoesNotDegradeTheDirectory() {
         int index = SimulatedStorage.getPartitionId(1).getShardIndex(2) == 1 ? 1 : 2;
         PartitionLog lateLog = storage.createLog(index);
