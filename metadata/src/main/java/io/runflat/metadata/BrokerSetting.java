@@ -68,13 +68,13 @@ public enum BrokerSetting {
      * @throws IllegalArgumentException with a message for the user if the value is invalid or not supported
      */
     public String normalizeValue(String value) {
-        TopicSetting.Validator validator = switch (this) {
+        SettingValidator validator = switch (this) {
             case CORDONED_LOG_DIRS ->
-                TopicSetting.requireChoice("single directories cannot be cordoned", ALL_DIRECTORIES);
-            case OFFSETS_SKIP_LOST_RANGES -> TopicSetting.requireChoice("not a boolean", "true", "false");
+                SettingValidator.requireChoice("single directories cannot be cordoned", ALL_DIRECTORIES);
+            case OFFSETS_SKIP_LOST_RANGES -> SettingValidator.requireChoice("not a boolean", "true", "false");
             case FOLLOWER_THROTTLED_RATE, LEADER_THROTTLED_RATE, REASSIGNMENT_THROTTLED_RATE ->
-                TopicSetting.requireRange(1, Long.MAX_VALUE);
-            case SLOW_BROKER_MIN_DELAY_MS -> TopicSetting.requireRange(1, Integer.MAX_VALUE);
+                SettingValidator.requireRange(1, Long.MAX_VALUE);
+            case SLOW_BROKER_MIN_DELAY_MS -> SettingValidator.requireRange(1, Integer.MAX_VALUE);
         };
         return validator.parseValue(settingName, value.strip());
     }

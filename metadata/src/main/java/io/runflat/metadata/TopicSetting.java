@@ -1,11 +1,15 @@
 package io.runflat.metadata;
 
+import static io.runflat.metadata.SettingValidator.requireChoice;
+import static io.runflat.metadata.SettingValidator.requireFraction;
+import static io.runflat.metadata.SettingValidator.requirePolicies;
+import static io.runflat.metadata.SettingValidator.requireRange;
+import static io.runflat.metadata.SettingValidator.requireReplicaList;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The supported topic settings, with Kafka's names and types. Every other name is refused. */
@@ -203,16 +207,6 @@ public enum TopicSetting {
         LIST
     }
 
-    record Validator(String validValues, UnaryOperator<String> parser) {
-        String parseValue(String settingName, String value) {
-            try {
-                return parser.apply(value);
-            } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException("Invalid " + settingName + "=" + value + ": " + e.getMessage(), e);
-            }
-        }
-    }
-
     private final String settingName;
     private final @Nullable String brokerSettingName;
     private final Type type;
@@ -220,14 +214,14 @@ public enum TopicSetting {
     private final String documentation;
 
     @SuppressWarnings("ImmutableEnumChecker") // The parsers are stateless.
-    private final Validator validator;
+    private final SettingValidator validator;
 
     TopicSetting(
             String settingName,
             @Nullable String brokerSettingName,
             Type type,
             String defaultValue,
-            Validator validator,
+            SettingValidator validator,
             String documentation) {
         this.settingName = settingName;
         this.brokerSettingName = brokerSettingName;
@@ -306,76 +300,5 @@ public enum TopicSetting {
             case DELETE_RETENTION_MS, MAX_COMPACTION_LAG_MS, MIN_CLEANABLE_DIRTY_RATIO, MIN_COMPACTION_LAG_MS -> true;
             default -> false;
         };
-    }
-
-    private static Validator requirePolicies() {
-        String validValues = "delete, compact or compact,delete";
-        return new Validator(validValues, value -> {
-            List<String> policies = Arrays.stream(value.split(",", -1))
-                    .map(String::strip)
-                    .distinct()
-                    .toList();
-            if (!List.of("delete", "compact").containsAll(policies)) {
-                throw new IllegalArgumentException("expected " + validValues);
-            }
-            return String.join(",", policies);
-        });
-    }
-
-    private static Validator requireFraction() {
-        String validValues = "a number from 0 to 1";
-        return new Validator(validValues, value -> {
-            double number;
-            try {
-                number = Double.parseDouble(value);
-            } catch (NumberFormatException e) {
-                throw new IllegalArgumentException("expected " + validValues, e);
-            }
-            if (!(number >= 0 && number <= 1)) {
-                throw new IllegalArgumentException("expected " + validValues);
-            }
-            return Double.toString(number);
-        });
-    }
-
-    private static Validator requireReplicaList() {
-        String validValues = "* or a comma-separated list of PARTITION:BROKER";
-        Pattern replicaPattern = Pattern.compile("(0|[1-9]\\d{0,9}):(0|[1-9]\\d{0,9})");
-        return new Validator(validValues, value -> {
-            List<String> items = Arrays.stream(value.split(","))
-                    .map(String::strip)
-                    .filter(item -> !item.isEmpty())
-                    .toList();
-            if (!items.equals(List.of("*")) && !items.stream().allMatch(replicaPattern.asMatchPredicate())) {
-                throw new IllegalArgumentException("expected " + validValues);
-            }
-            return String.join(",", items);
-        });
-    }
-
-    static Validator requireChoice(String reason, String... choices) {
-        String validValues = String.join(" or ", choices);
-        return new Validator(validValues, value -> {
-            if (!List.of(choices).contains(value)) {
-                throw new IllegalArgumentException(reason + "; expected " + validValues);
-            }
-            return value;
-        });
-    }
-
-    static Validator requireRange(long minimum, long maximum) {
-        String validValues = "an integer from " + minimum + " to " + maximum;
-        return new Validator(validValues, value -> {
-            long number;
-            try {
-                number = Long.parseLong(value);
-            } catch (NumberFormatException e) {
-                throw new IllegalArgumentException("expected " + validValues, e);
-            }
-            if (number < minimum || number > maximum) {
-                throw new IllegalArgumentException("expected " + validValues);
-            }
-            return Long.toString(number);
-        });
     }
 }

@@ -1,6 +1,6 @@
 package io.runflat.cli.operator;
 
-import io.runflat.cli.operator.ClusterSession.ClusterState;
+import io.runflat.cli.operator.ClusterConnection.ClusterState;
 import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.controller.protocol.UnregisterBrokerRequest;
@@ -65,9 +65,9 @@ public final class BrokerCommand {
 
         @Override
         int runCommand() throws IOException, InterruptedException {
-            try (ClusterSession session = connection.openSession()) {
+            try (ClusterConnection cluster = connection.openConnection()) {
                 Result result = waitOption.waitForResult(
-                        () -> checkRestart(session.readState().image()),
+                        () -> checkRestart(cluster.readState().image()),
                         Result::safe,
                         Result::describeSafety,
                         this::printProgress);
@@ -80,7 +80,7 @@ public final class BrokerCommand {
         }
 
         private Result checkRestart(ClusterImage image) {
-            ClusterSession.requireBroker(image, brokerId);
+            ClusterConnection.requireBroker(image, brokerId);
             List<NamedPartition.Summary> blocking = NamedPartition.listPartitions(image).stream()
                     .filter(partition -> partition.dependsOnBroker(image, brokerId))
                     .map(partition -> partition.createSummary(image))
@@ -99,13 +99,13 @@ public final class BrokerCommand {
 
         @Override
         List<Move> planMoves(ClusterState state) {
-            ClusterSession.requireBroker(state.image(), brokerId);
+            ClusterConnection.requireBroker(state.image(), brokerId);
             return ReassignmentPlanner.planDrain(state.image(), state.quorum().placementWidth(), brokerId);
         }
 
         @Override
-        void prepareCluster(ClusterSession session) {
-            session.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, BrokerSetting.ALL_DIRECTORIES);
+        void prepareCluster(ClusterConnection cluster) {
+            cluster.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, BrokerSetting.ALL_DIRECTORIES);
         }
 
         @Override
@@ -126,9 +126,9 @@ public final class BrokerCommand {
 
         @Override
         int runCommand() throws IOException {
-            try (ClusterSession session = connection.openSession()) {
-                ClusterSession.requireBroker(session.readState().image(), brokerId);
-                session.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, null);
+            try (ClusterConnection cluster = connection.openConnection()) {
+                ClusterConnection.requireBroker(cluster.readState().image(), brokerId);
+                cluster.alterBrokerSetting(brokerId, BrokerSetting.CORDONED_LOG_DIRS, null);
             }
             printResult(
                     Map.of("uncordonedBrokerId", brokerId),
@@ -147,11 +147,11 @@ public final class BrokerCommand {
 
         @Override
         int runCommand() throws IOException {
-            try (ClusterSession session = connection.openSession()) {
+            try (ClusterConnection cluster = connection.openConnection()) {
                 BrokerInfo broker =
-                        ClusterSession.requireBroker(session.readState().image(), brokerId);
-                ClusterSession.requireSuccess(
-                        "unregister", session.sendRequest(new UnregisterBrokerRequest(brokerId, broker.epoch())));
+                        ClusterConnection.requireBroker(cluster.readState().image(), brokerId);
+                ClusterConnection.requireSuccess(
+                        "unregister", cluster.sendRequest(new UnregisterBrokerRequest(brokerId, broker.epoch())));
             }
             printResult(
                     Map.of("unregisteredBrokerId", brokerId),

@@ -3,7 +3,7 @@ package io.runflat.cli.operator;
 import static io.runflat.cli.operator.OperatorCommand.printItems;
 import static io.runflat.cli.operator.OperatorCommand.printTable;
 
-import io.runflat.cli.operator.ClusterSession.Controller;
+import io.runflat.cli.operator.ClusterConnection.Controller;
 import io.runflat.cli.operator.NamedPartition.Summary;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;

@@ -57,7 +57,7 @@ final class ConnectionOptions {
         return configFile.isEmpty() && voters.isEmpty() && clusterId.isEmpty();
     }
 
-    ClusterSession openSession() throws IOException {
+    ClusterConnection openConnection() throws IOException {
         Map<String, String> properties = configFile.map(this::readProperties).orElse(Map.of());
         InternalSecurity security = InternalSecurity.loadClientSettings(properties);
         if (isLocal()) {
@@ -66,12 +66,12 @@ final class ConnectionOptions {
             layout.listNodes().stream()
                     .filter(node -> !node.isBroker())
                     .forEach(node -> controllers.put(node.id(), new Endpoint(Node.HOST, node.port())));
-            return new ClusterSession(layout.clusterId(), controllers, security, requestTimeout);
+            return new ClusterConnection(layout.clusterId(), controllers, security, requestTimeout);
         }
         String voterList = requireValue(voters, "--voters", properties, VOTERS_KEY);
         String id = requireValue(clusterId, "--cluster-id", properties, CLUSTER_ID_KEY);
         try {
-            return new ClusterSession(id, AddressFormats.parseVoters(voterList), security, requestTimeout);
+            return new ClusterConnection(id, AddressFormats.parseVoters(voterList), security, requestTimeout);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(
                     spec.commandLine(),

@@ -90,10 +90,10 @@ final class ForceElectionCommand extends OperatorCommand {
 
     @Override
     int runCommand() throws IOException {
-        try (ClusterSession session = connection.openSession()) {
+        try (ClusterConnection cluster = connection.openConnection()) {
             List<NamedPartition> partitions =
-                    selectOfflinePartitions(session.readState().image());
-            List<Election> preview = sendElections(session, partitions, true);
+                    selectOfflinePartitions(cluster.readState().image());
+            List<Election> preview = sendElections(cluster, partitions, true);
             if (isDryRun || preview.stream().noneMatch(ForceElectionCommand::hasLeader)) {
                 printElections(new Result(false, preview));
                 return isDryRun || preview.isEmpty() ? ExitCode.OK : INCOMPLETE_EXIT_CODE;
@@ -103,7 +103,7 @@ final class ForceElectionCommand extends OperatorCommand {
                 printResult(new Result(false, preview), output -> output.println("Not confirmed; nothing changed."));
                 return NEGATIVE_EXIT_CODE;
             }
-            if (!sendElections(session, partitions, true).equals(preview)) {
+            if (!sendElections(cluster, partitions, true).equals(preview)) {
                 throw new CommandException(
                         "The replicas have changed since the preview, so nothing was elected; run the command again");
             }
@@ -112,7 +112,7 @@ final class ForceElectionCommand extends OperatorCommand {
                     .filter(index -> hasLeader(preview.get(index)))
                     .mapToObj(partitions::get)
                     .toList();
-            List<Election> elections = new ArrayList<>(sendElections(session, confirmed, false));
+            List<Election> elections = new ArrayList<>(sendElections(cluster, confirmed, false));
             preview.stream().filter(election -> !hasLeader(election)).forEach(elections::add);
             printElections(new Result(true, elections));
             return elections.stream().allMatch(ForceElectionCommand::hasLeader) ? ExitCode.OK : INCOMPLETE_EXIT_CODE;
@@ -140,26 +140,26 @@ final class ForceElectionCommand extends OperatorCommand {
     }
 
     private static List<Election> sendElections(
-            ClusterSession session, List<NamedPartition> partitions, boolean dryRun) {
+            ClusterConnection cluster, List<NamedPartition> partitions, boolean dryRun) {
         List<ElectLeadersRequest.Target> targets = partitions.stream()
                 .map(partition -> new ElectLeadersRequest.Target(
                         partition.id(), partition.info().leaderEpoch()))
                 .toList();
-        List<ElectLeadersRequest.Result> results = session.sendRequest(
+        List<ElectLeadersRequest.Result> results = cluster.sendRequest(
                         new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, targets, dryRun))
                 .results();
         List<Election> elections = new ArrayList<>();
         for (int index = 0; index < partitions.size(); index++) {
             ElectLeadersRequest.Result result = results.get(index);
             if (result.outcome().error() == ControllerError.TIMED_OUT) {
-                ClusterSession.requireSuccess(dryRun ? "preview the election" : "elect", result.outcome());
+                ClusterConnection.requireSuccess(dryRun ? "preview the election" : "elect", result.outcome());
             }
             elections.add(new Election(
                     partitions.get(index).topic(),
                     partitions.get(index).id().index(),
                     result.leader(),
                     result.mayLoseRecords(),
-                    ClusterSession.describeOutcome(result.outcome()),
+                    ClusterConnection.describeOutcome(result.outcome()),
                     result.replicas()));
         }
         return elections;

@@ -1,6 +1,6 @@
 package io.runflat.cli.operator;
 
-import io.runflat.cli.operator.ClusterSession.ClusterState;
+import io.runflat.cli.operator.ClusterConnection.ClusterState;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.local.CommandException;
 import io.runflat.local.Units;
@@ -78,7 +78,7 @@ abstract class MoveCommand extends OperatorCommand {
     abstract List<Move> planMoves(ClusterState state);
 
     /** Runs once a plan is known to exist, except in a dry run. */
-    abstract void prepareCluster(ClusterSession session);
+    abstract void prepareCluster(ClusterConnection cluster);
 
     /** Returns whether the command is incomplete while {@code partition} stays as it is. */
     abstract boolean isUnfinished(NamedPartition partition);
@@ -89,15 +89,15 @@ abstract class MoveCommand extends OperatorCommand {
             throw new ParameterException(
                     spec.commandLine(), "--max-moves-per-broker is " + maxMovesPerBroker + "; expected at least 1");
         }
-        try (ClusterSession session = connection.openSession()) {
-            List<Move> moves = readPlan(session);
+        try (ClusterConnection cluster = connection.openConnection()) {
+            List<Move> moves = readPlan(cluster);
             boolean isComplete = moves.isEmpty();
             if (!isDryRun) {
-                prepareCluster(session);
-                moves = readPlan(session);
-                isComplete = executeMoves(session, moves);
+                prepareCluster(cluster);
+                moves = readPlan(cluster);
+                isComplete = executeMoves(cluster, moves);
             }
-            isComplete &= NamedPartition.listPartitions(session.readState().image()).stream()
+            isComplete &= NamedPartition.listPartitions(cluster.readState().image()).stream()
                     .noneMatch(this::isUnfinished);
             Result result = createResult(moves, isComplete);
             printResult(result, output -> printText(result, output));
@@ -105,26 +105,26 @@ abstract class MoveCommand extends OperatorCommand {
         }
     }
 
-    private List<Move> readPlan(ClusterSession session) {
+    private List<Move> readPlan(ClusterConnection cluster) {
         try {
-            return planMoves(session.readState());
+            return planMoves(cluster.readState());
         } catch (IllegalArgumentException e) {
             throw new CommandException(String.valueOf(e.getMessage()), e);
         }
     }
 
     /** The rate stays set after an interruption, because the moves that have started continue. */
-    private boolean executeMoves(ClusterSession session, List<Move> moves) throws InterruptedException {
+    private boolean executeMoves(ClusterConnection cluster, List<Move> moves) throws InterruptedException {
         BrokerSetting rate = BrokerSetting.REASSIGNMENT_THROTTLED_RATE;
-        session.alterBrokerSetting(
+        cluster.alterBrokerSetting(
                 BrokerOverrides.CLUSTER_DEFAULT, rate, bytesPerSecond == 0 ? null : Long.toString(bytesPerSecond));
         MoveExecutor executor =
-                new MoveExecutor(session, moves, maxMovesPerBroker, this::isUnfinished, this::printProgress);
+                new MoveExecutor(cluster, moves, maxMovesPerBroker, this::isUnfinished, this::printProgress);
         boolean isComplete =
                 executor.executeMoves(timeout.map(Duration::toNanos).orElse(Long.MAX_VALUE));
-        if (NamedPartition.listPartitions(session.readState().image()).stream()
+        if (NamedPartition.listPartitions(cluster.readState().image()).stream()
                 .noneMatch(NamedPartition::isReassigning)) {
-            session.alterBrokerSetting(BrokerOverrides.CLUSTER_DEFAULT, rate, null);
+            cluster.alterBrokerSetting(BrokerOverrides.CLUSTER_DEFAULT, rate, null);
         }
         return isComplete;
     }

@@ -29,19 +29,19 @@ final class MoveExecutor {
     private static final Set<ControllerError> TRANSIENT_ERRORS = EnumSet.of(
             ControllerError.TIMED_OUT, ControllerError.THROTTLING_QUOTA_EXCEEDED, ControllerError.UNKNOWN_TOPIC_ID);
 
-    private final ClusterSession session;
+    private final ClusterConnection cluster;
     private final List<Move> pendingMoves;
     private final int maxMovesPerBroker;
     private final Predicate<NamedPartition> isUnfinished;
     private final Consumer<String> progress;
 
     MoveExecutor(
-            ClusterSession session,
+            ClusterConnection cluster,
             List<Move> moves,
             int maxMovesPerBroker,
             Predicate<NamedPartition> isUnfinished,
             Consumer<String> progress) {
-        this.session = session;
+        this.cluster = cluster;
         this.pendingMoves = new ArrayList<>(moves);
         this.maxMovesPerBroker = maxMovesPerBroker;
         this.isUnfinished = isUnfinished;
@@ -53,7 +53,7 @@ final class MoveExecutor {
         long startNanos = System.nanoTime();
         long nextProgressNanos = 0;
         while (true) {
-            ClusterImage image = session.readState().image();
+            ClusterImage image = cluster.readState().image();
             pendingMoves.removeIf(move -> !isApplicable(image, move));
             List<NamedPartition> reassigning = NamedPartition.listPartitions(image).stream()
                     .filter(NamedPartition::isReassigning)
@@ -124,12 +124,12 @@ final class MoveExecutor {
         List<Reassignment> reassignments = moves.stream()
                 .map(move -> new Reassignment(move.partitionId(), move.targetReplicas()))
                 .toList();
-        List<Outcome> outcomes = session.sendRequest(new AlterReassignmentsRequest(reassignments, true))
+        List<Outcome> outcomes = cluster.sendRequest(new AlterReassignmentsRequest(reassignments, true))
                 .outcomes();
         for (int index = 0; index < moves.size(); index++) {
             if (!TRANSIENT_ERRORS.contains(outcomes.get(index).error())) {
                 Move move = moves.get(index);
-                ClusterSession.requireSuccess(
+                ClusterConnection.requireSuccess(
                         "move " + move.topic() + "-" + move.partitionId().index(), outcomes.get(index));
             }
         }
@@ -142,7 +142,7 @@ final class MoveExecutor {
                 return "; " + name + " is offline";
             }
             for (int brokerId : partition.info().targetReplicas()) {
-                if (ClusterSession.requireBroker(image, brokerId).fenced()) {
+                if (ClusterConnection.requireBroker(image, brokerId).fenced()) {
                     return "; " + name + " waits for broker " + brokerId + ", which is fenced";
                 }
                 if (partition.getDamagedReplicas(image).contains(brokerId)) {

@@ -95,7 +95,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
         long otherHealthyCount = info.getCompleteIsr().stream()
                 .filter(id -> id != brokerId
                         && !damagedReplicas.contains(id)
-                        && ClusterSession.requireBroker(image, id).isAdmissible(info.getDirectoryId(id)))
+                        && ClusterConnection.requireBroker(image, id).isAdmissible(info.getDirectoryId(id)))
                 .count();
         // A replica outside the ISR may have the only good copy of a damaged or absent range.
         List<Integer> neededReplicas =
@@ -121,7 +121,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
     List<Integer> getDamagedReplicas(ClusterImage image) {
         return info.replicas().stream()
                 .filter(brokerId ->
-                        ClusterSession.requireBroker(image, brokerId).hasDamagedReplica(id))
+                        ClusterConnection.requireBroker(image, brokerId).hasDamagedReplica(id))
                 .toList();
     }
 
@@ -129,7 +129,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
     private List<Integer> getWritableIsr(ClusterImage image) {
         return info.isr().stream()
                 .filter(brokerId -> {
-                    BrokerInfo broker = ClusterSession.requireBroker(image, brokerId);
+                    BrokerInfo broker = ClusterConnection.requireBroker(image, brokerId);
                     return !broker.fenced()
                             && switch (broker.getDirectoryHealth(info.getDirectoryId(brokerId))) {
                                 case HEALTHY, DEGRADED -> true;

@@ -1,6 +1,6 @@
 package io.runflat.cli.operator;
 
-import io.runflat.cli.operator.ClusterSession.ClusterState;
+import io.runflat.cli.operator.ClusterConnection.ClusterState;
 import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import java.util.List;
@@ -17,7 +17,7 @@ final class RebalanceCommand extends MoveCommand {
     }
 
     @Override
-    void prepareCluster(ClusterSession session) {}
+    void prepareCluster(ClusterConnection cluster) {}
 
     @Override
     boolean isUnfinished(NamedPartition partition) {

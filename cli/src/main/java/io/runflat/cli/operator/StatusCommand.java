@@ -67,15 +67,15 @@ final class StatusCommand extends OperatorCommand {
     }
 
     private ClusterReport readReport() throws IOException, InterruptedException {
-        try (ClusterSession session = connection.openSession()) {
+        try (ClusterConnection cluster = connection.openConnection()) {
             return waitOption.waitForResult(
                     () -> {
-                        ClusterSession.ClusterState state = session.readState();
+                        ClusterConnection.ClusterState state = cluster.readState();
                         return ClusterReport.createReport(
-                                session.getClusterId(),
+                                cluster.getClusterId(),
                                 state.image(),
-                                session.readControllers(state),
-                                session.readBrokerStatuses(state.image()));
+                                cluster.readControllers(state),
+                                cluster.readBrokerStatuses(state.image()));
                     },
                     report -> report.health() == ClusterReport.Health.HEALTHY,
                     ClusterReport::describeHealth,

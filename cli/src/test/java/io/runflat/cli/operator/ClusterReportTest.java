@@ -84,7 +84,7 @@ class ClusterReportTest {
 
     private static ClusterReport createReport(Map<Integer, BrokerInfo> brokers) {
         ClusterImage image = new ClusterImage(1, 1, new TreeMap<>(brokers), new TreeMap<>(), new TreeMap<>());
-        var controller = new ClusterSession.Controller(101, "controller:9093", "active", 1L);
+        var controller = new ClusterConnection.Controller(101, "controller:9093", "active", 1L);
         return ClusterReport.createReport("test", image, List.of(controller), Map.of());
     }
 }

@@ -98,7 +98,7 @@ final class FetchOperation {
     }
 
     /** Returns false if the partition has data but the byte limits admitted none of it. */
-    boolean readPartition(Shard shard, SessionPartition partition, @Nullable Partition replica) {
+    boolean readPartition(Shard shard, FetchSessionPartition partition, @Nullable Partition replica) {
         partition.openResult(session.getVisitedPartitions());
         PartitionReader.Result result =
                 partitionReader.readPartition(shard, partition, replica, maxBytes, allowsOversizedBatch());

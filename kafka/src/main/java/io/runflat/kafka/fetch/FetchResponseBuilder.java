@@ -37,7 +37,7 @@ final class FetchResponseBuilder {
 
     /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
     void sendResponse(FetchSession session, RecordBuffer buffer) {
-        Collection<SessionPartition> partitions =
+        Collection<FetchSessionPartition> partitions =
                 incremental ? session.getVisitedPartitions() : session.getPartitions();
         Runnable step = () -> {
             try {
@@ -53,12 +53,12 @@ final class FetchResponseBuilder {
         }
     }
 
-    private void encodeResponse(Collection<SessionPartition> partitions, Permissions checkedPermissions) {
+    private void encodeResponse(Collection<FetchSessionPartition> partitions, Permissions checkedPermissions) {
         Permissions permissions = context.getPermissions();
         boolean permissionsChanged = !permissions.equals(checkedPermissions);
         int recordBytes = 0;
         int smallRangeBytes = 0;
-        for (SessionPartition partition : partitions) {
+        for (FetchSessionPartition partition : partitions) {
             PartitionData data = partition.takeResult(!incremental);
             if (data != null) {
                 if (permissionsChanged && !isReadable(partition.getTopic(), permissions)) {
@@ -92,7 +92,7 @@ final class FetchResponseBuilder {
         return topicResponse;
     }
 
-    private void adaptError(SessionPartition partition, PartitionData data) {
+    private void adaptError(FetchSessionPartition partition, PartitionData data) {
         if (data.errorCode() == Errors.KAFKA_STORAGE_ERROR.code() && context.getVersion() < MIN_STORAGE_ERROR_VERSION) {
             data.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         }

@@ -41,11 +41,11 @@ final class FetchSession {
     private final MemoryBudget memory;
     private final List<ShardReader> readers;
     private final RackRouter rackRouter;
-    private final Map<Key, SessionPartition> partitions = new LinkedHashMap<>();
+    private final Map<Key, FetchSessionPartition> partitions = new LinkedHashMap<>();
     private final AtomicReference<@Nullable FetchOperation> parkedOperation = new AtomicReference<>();
 
     /** The partitions that have a result in the current request, or had one in the last request. */
-    private List<SessionPartition> visitedPartitions = new ArrayList<>();
+    private List<FetchSessionPartition> visitedPartitions = new ArrayList<>();
 
     /** What the partitions were last checked against. */
     private Permissions permissions = Permissions.UNRESTRICTED;
@@ -73,11 +73,11 @@ final class FetchSession {
         return rackRouter;
     }
 
-    Collection<SessionPartition> getPartitions() {
+    Collection<FetchSessionPartition> getPartitions() {
         return partitions.values();
     }
 
-    List<SessionPartition> getVisitedPartitions() {
+    List<FetchSessionPartition> getVisitedPartitions() {
         return visitedPartitions;
     }
 
@@ -117,20 +117,20 @@ final class FetchSession {
         if (!hasLease) {
             // No listener reports that a replica was replaced unnoticed, so a caught-up client would wait here forever.
             CodeProbes.recordHit("kafka.fetch_without_lease");
-            partitions.values().forEach(SessionPartition::requireRead);
+            partitions.values().forEach(FetchSessionPartition::requireRead);
         }
         boolean includesIdle = !hasLease || !latestPermissions.equals(permissions);
         permissions = latestPermissions;
         requestNumber++;
         rackRouter.setClientRack(data.rackId());
-        List<SessionPartition> previouslyVisited = visitedPartitions;
+        List<FetchSessionPartition> previouslyVisited = visitedPartitions;
         visitedPartitions = new ArrayList<>(previouslyVisited.size());
         int requestedCount = 0;
         for (FetchTopic topicData : data.topics()) {
             TopicReference reference = new TopicReference(topicData.topic(), topicData.topicId());
             TopicInfo topic = reference.findTopic(image);
             for (FetchPartition position : topicData.partitions()) {
-                SessionPartition partition =
+                FetchSessionPartition partition =
                         resolvePartition(new Key(reference, position.partition()), topic, position);
                 partition.setPosition(position);
                 requestedCount += submitPartition(partition, topic) ? 1 : 0;
@@ -141,7 +141,7 @@ final class FetchSession {
             resubmitPartitions(
                     includesIdle ? List.copyOf(partitions.values()) : previouslyVisited, includesIdle, image);
         } else if (requestedCount < partitions.size()) {
-            List<SessionPartition> omitted = partitions.values().stream()
+            List<FetchSessionPartition> omitted = partitions.values().stream()
                     .filter(partition -> partition.getRequestNumber() != requestNumber)
                     .toList();
             omitted.forEach(partition -> removePartition(createKey(partition)));
@@ -169,12 +169,12 @@ final class FetchSession {
                 removePartition(new Key(reference, index));
             }
         }
-        visitedPartitions.removeIf(SessionPartition::isRemoved);
+        visitedPartitions.removeIf(FetchSessionPartition::isRemoved);
     }
 
     /** Data that the client did not advance past, errors and unfinished reads are all tried again. */
-    private void resubmitPartitions(List<SessionPartition> candidates, boolean includesIdle, ClusterImage image) {
-        for (SessionPartition partition : candidates) {
+    private void resubmitPartitions(List<FetchSessionPartition> candidates, boolean includesIdle, ClusterImage image) {
+        for (FetchSessionPartition partition : candidates) {
             if (partition.getRequestNumber() != requestNumber
                     && !partition.isRemoved()
                     && (includesIdle || !partition.isIdle())) {
@@ -185,23 +185,23 @@ final class FetchSession {
     }
 
     /** Replaces the entry if its key now means another partition, as after a topic was created or recreated. */
-    private SessionPartition resolvePartition(Key key, @Nullable TopicInfo topic, FetchPartition position) {
+    private FetchSessionPartition resolvePartition(Key key, @Nullable TopicInfo topic, FetchPartition position) {
         PartitionId partitionId = topic != null && permissions.hasTopicOperation(AclOperation.READ, topic.name())
                 ? Partitions.findPartitionId(topic, key.index())
                 : null;
-        SessionPartition partition = partitions.get(key);
+        FetchSessionPartition partition = partitions.get(key);
         if (partition != null && Objects.equals(partition.getPartitionId(), partitionId)) {
             return partition;
         }
         removePartition(key);
-        partition = new SessionPartition(key.topic(), partitionId, position);
+        partition = new FetchSessionPartition(key.topic(), partitionId, position);
         partitions.put(key, partition);
         heapBytes += estimateHeapBytes(key);
         return partition;
     }
 
     /** Returns false if this request has already submitted the partition. */
-    private boolean submitPartition(SessionPartition partition, @Nullable TopicInfo topic) {
+    private boolean submitPartition(FetchSessionPartition partition, @Nullable TopicInfo topic) {
         if (partition.getRequestNumber() == requestNumber) {
             return false;
         }
@@ -219,7 +219,7 @@ final class FetchSession {
     }
 
     private void removePartition(Key key) {
-        SessionPartition partition = partitions.remove(key);
+        FetchSessionPartition partition = partitions.remove(key);
         if (partition != null) {
             heapBytes -= estimateHeapBytes(key);
             partition.markRemoved();
@@ -227,14 +227,14 @@ final class FetchSession {
         }
     }
 
-    private void notifyReader(SessionPartition partition) {
+    private void notifyReader(FetchSessionPartition partition) {
         PartitionId partitionId = partition.getPartitionId();
         if (partitionId != null) {
             readers.get(partitionId.getShardIndex(readers.size())).submitPartition(partition);
         }
     }
 
-    private static Key createKey(SessionPartition partition) {
+    private static Key createKey(FetchSessionPartition partition) {
         return new Key(partition.getTopic(), partition.getPosition().partition());
     }
 

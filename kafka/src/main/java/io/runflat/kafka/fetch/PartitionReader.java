@@ -31,7 +31,7 @@ final class PartitionReader implements BatchSink {
 
     private final RecordBuffer buffer;
     private final RackRouter rackRouter;
-    private @Nullable SessionPartition target;
+    private @Nullable FetchSessionPartition target;
     private long targetEndOffset;
 
     PartitionReader(RecordBuffer buffer, RackRouter rackRouter) {
@@ -42,7 +42,7 @@ final class PartitionReader implements BatchSink {
     /** Reads until the response has {@code responseLimitBytes}. With {@code allowsOversize}, its first batch may exceed all limits. */
     Result readPartition(
             Shard shard,
-            SessionPartition partition,
+            FetchSessionPartition partition,
             @Nullable Partition replica,
             int responseLimitBytes,
             boolean allowsOversize) {
@@ -68,7 +68,7 @@ final class PartitionReader implements BatchSink {
         // Before the marker commits, the high watermark may be too low, and clients would take it for the end.
         boolean markerCommitted = replica.isMarkerCommitted();
         partition.setOffsets(
-                markerCommitted ? replica.getHighWatermark() : SessionPartition.UNKNOWN_OFFSET,
+                markerCommitted ? replica.getHighWatermark() : FetchSessionPartition.UNKNOWN_OFFSET,
                 replica.getLogStartOffset());
         if (partition.getReadOffset() < replica.getLogStartOffset()) {
             return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
@@ -93,7 +93,7 @@ final class PartitionReader implements BatchSink {
 
     @Override
     public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
-        SessionPartition partition = Objects.requireNonNull(target);
+        FetchSessionPartition partition = Objects.requireNonNull(target);
         // KafkaJS repeats a fetch whose response has no record, so a response starts with a gap only at the end of the
         // log.
         if (length == RecordBatches.HEADER_SIZE
@@ -108,7 +108,7 @@ final class PartitionReader implements BatchSink {
 
     /** Only the leader may reset or truncate a client's position, so every doubt sends the client there. */
     private Result readAsFollower(
-            SessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
+            FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
         long offset = partition.getReadOffset();
         if (offset < replica.getLogStartOffset()
                 || offset > replica.getLogEndOffset()
@@ -117,13 +117,15 @@ final class PartitionReader implements BatchSink {
         }
         // The client can be ahead of the high watermark that this replica has learned.
         partition.setOffsets(
-                offset <= replica.getHighWatermark() ? replica.getHighWatermark() : SessionPartition.UNKNOWN_OFFSET,
+                offset <= replica.getHighWatermark()
+                        ? replica.getHighWatermark()
+                        : FetchSessionPartition.UNKNOWN_OFFSET,
                 replica.getLogStartOffset());
         return readBatches(partition, replica, responseLimitBytes, allowsOversize);
     }
 
     /** Returns where the log stops agreeing with what the client has read, or null if it does not. */
-    private static @Nullable LogPosition findDivergence(SessionPartition partition, Partition replica) {
+    private static @Nullable LogPosition findDivergence(FetchSessionPartition partition, Partition replica) {
         FetchPartition position = partition.getPosition();
         LogPosition epochEnd =
                 partition.getRecordBytes() == 0 ? Partitions.findEpochEnd(replica, position.lastFetchedEpoch()) : null;
@@ -135,7 +137,7 @@ final class PartitionReader implements BatchSink {
     }
 
     private Result readBatches(
-            SessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
+            FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
         target = partition;
         targetEndOffset = replica.getHighWatermark();
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
@@ -167,7 +169,7 @@ final class PartitionReader implements BatchSink {
         return Result.COMPLETE;
     }
 
-    private static Result failPartition(SessionPartition partition, Errors error) {
+    private static Result failPartition(FetchSessionPartition partition, Errors error) {
         partition.setError(error);
         return Result.FAILED;
     }

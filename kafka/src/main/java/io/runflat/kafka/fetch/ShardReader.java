@@ -32,7 +32,7 @@ final class ShardReader {
     private final Runnable resumeTask = this::resumeOperation;
 
     /** Partitions that the request added, moved or removed. Has the session's owner. */
-    private final List<SessionPartition> submittedPartitions = new ArrayList<>();
+    private final List<FetchSessionPartition> submittedPartitions = new ArrayList<>();
 
     /** Whether {@code readyQueue} has elements, for other threads. */
     private volatile boolean ready;
@@ -58,7 +58,7 @@ final class ShardReader {
     }
 
     /** Called by the session's owner. */
-    void submitPartition(SessionPartition partition) {
+    void submitPartition(FetchSessionPartition partition) {
         submittedPartitions.add(partition);
     }
 
@@ -124,7 +124,7 @@ final class ShardReader {
         }
     }
 
-    private void applySubmission(SessionPartition partition) {
+    private void applySubmission(FetchSessionPartition partition) {
         Subscription subscription = partition.getSubscription();
         if (subscription == null) {
             subscription = new Subscription(partition);
@@ -146,11 +146,11 @@ final class ShardReader {
 
     /** The listener of one replica. */
     final class Subscription implements Runnable {
-        private final SessionPartition partition;
+        private final FetchSessionPartition partition;
         private @Nullable Partition replica;
         private boolean queued;
 
-        private Subscription(SessionPartition partition) {
+        private Subscription(FetchSessionPartition partition) {
             this.partition = partition;
         }
 

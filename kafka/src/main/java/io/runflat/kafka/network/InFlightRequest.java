@@ -14,7 +14,6 @@ import io.runflat.metadata.security.QuotaKey;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -34,11 +33,6 @@ public final class InFlightRequest implements RequestContext {
             List<ByteBuf> segments, int sizeBytes, @Nullable String closeReason) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(InFlightRequest.class);
-
-    /** The heap of a response's objects and serialization cache, per encoded byte. */
-    private static final int RESPONSE_HEAP_FACTOR = 4;
-
-    private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
     private final ClientConnection connection;
     private final RequestClass requestClass;
@@ -211,79 +205,23 @@ public final class InFlightRequest implements RequestContext {
         } else {
             MeasuredBody body = measureBody(response);
             if (body != null) {
-                admitResponse(body);
+                new ResponseAdmission(this).admitResponse(body);
             }
         }
     }
 
     @Override
     public void sendEncodedResponse(byte[] body) {
-        Runnable sendCopy = () -> {
+        new ResponseAdmission(this).admitEncodedResponse(body.length, () -> {
             ByteBuf response = ResponseEncoder.copyFrame(
                     connection.getChannel().alloc(), header.correlationId(), apiKey, getVersion(), body);
             completeRequest(new Outcome(List.of(response), response.readableBytes(), null));
-        };
-        if (body.length <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES) {
-            sendCopy.run();
-        } else if (hasResponseMemory() || tryReserveHeap(body.length)) {
-            Executor flow = connection
-                    .getWorkers()
-                    .createBackgroundFlow(connection.getShard().getIndex());
-            runWithResponseMemory(flow, new MemoryWait(), () -> {
-                sendCopy.run();
-                // Writing in this task makes the write count toward the flow's share of the loop.
-                connection.getResponseQueue().writeResponses();
-            });
-        } else {
-            refuseResponse(body.length);
-        }
-    }
-
-    /** A large response is encoded on a worker and only while its pool has room, which bounds the excess. */
-    private void admitResponse(MeasuredBody body) {
-        int sizeBytes = body.size().totalSize();
-        if (sizeBytes < 0 || sizeBytes > MAX_RESPONSE_BYTES) {
-            closeConnection("the response to " + this + " exceeds " + MAX_RESPONSE_BYTES + " bytes");
-        } else if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES || (isOnWorker() && hasResponseMemory())) {
-            encodeBody(body, 0, null);
-        } else if (tryReserveHeap((long) RESPONSE_HEAP_FACTOR * sizeBytes)) {
-            // The serialization cache has a copy of every string, so it is not kept during the wait.
-            ApiMessage response = body.body();
-            runWithResponseMemory(
-                    connection.getWorkerFlow(), new MemoryWait(), () -> encodeResponse(response, 0, null));
-        } else {
-            refuseResponse(sizeBytes);
-        }
-    }
-
-    private void refuseResponse(int sizeBytes) {
-        closeConnection("the memory pool " + requestClass.getHeapPool() + " has no room for a response of " + sizeBytes
-                + " bytes to " + this);
-    }
-
-    private void runWithResponseMemory(Executor flow, MemoryWait wait, Runnable step) {
-        flow.execute(() -> {
-            if (!connection.getChannel().isOpen()) {
-                omitResponse();
-            } else if (hasResponseMemory()) {
-                runStep(step);
-            } else if (wait.hasTimedOut()) {
-                closeConnection("the response to " + this + " waited " + MemoryWait.TIMEOUT_MS
-                        + " ms for the memory pool " + requestClass.getResponsePool());
-            } else {
-                CodeProbes.recordHit("kafka.response_memory_exhausted");
-                getLoop().scheduleMs(wait.takeDelayMs(), () -> runWithResponseMemory(flow, wait, step));
-            }
         });
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private boolean isOnWorker() {
+    boolean isOnWorker() {
         return workerThread == Thread.currentThread();
-    }
-
-    private boolean hasResponseMemory() {
-        return !connection.getMemory().getBudget(requestClass.getResponsePool()).isExhausted();
     }
 
     /** {@code smallRangeBytes} is the sum of {@link BufferedRecords#getSmallRangeBytes} over the response. */
@@ -307,7 +245,7 @@ public final class InFlightRequest implements RequestContext {
         completeRequest(new Outcome(List.of(rawFrame), rawFrame.readableBytes(), null));
     }
 
-    private void encodeResponse(ApiMessage response, int smallRangeBytes, @Nullable String closeReason) {
+    void encodeResponse(ApiMessage response, int smallRangeBytes, @Nullable String closeReason) {
         MeasuredBody body = measureBody(response);
         if (body != null) {
             encodeBody(body, smallRangeBytes, closeReason);
@@ -324,7 +262,7 @@ public final class InFlightRequest implements RequestContext {
         }
     }
 
-    private void encodeBody(MeasuredBody body, int smallRangeBytes, @Nullable String closeReason) {
+    void encodeBody(MeasuredBody body, int smallRangeBytes, @Nullable String closeReason) {
         List<ByteBuf> segments;
         try {
             segments = ResponseEncoder.encodeFrame(

@@ -11,7 +11,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a session: the client's position and the result of the current request. Owned like its session. */
-final class SessionPartition {
+final class FetchSessionPartition {
     static final long UNKNOWN_OFFSET = -1;
 
     private final TopicReference topic;
@@ -34,7 +34,7 @@ final class SessionPartition {
     private long readOffset;
 
     /** {@code partitionId} is null if the partition does not exist or the client may not read it. */
-    SessionPartition(TopicReference topic, @Nullable PartitionId partitionId, FetchPartition position) {
+    FetchSessionPartition(TopicReference topic, @Nullable PartitionId partitionId, FetchPartition position) {
         this.topic = topic;
         this.partitionId = partitionId;
         this.position = position;
@@ -89,7 +89,7 @@ final class SessionPartition {
     }
 
     /** Starts this request's result, unless it exists, and adds the partition to {@code visitedPartitions}. */
-    void openResult(List<SessionPartition> visitedPartitions) {
+    void openResult(List<FetchSessionPartition> visitedPartitions) {
         if (result == null) {
             result = new PartitionData();
             readOffset = position.fetchOffset();

@@ -33,7 +33,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A command's blocking connection to the controllers. */
-final class ClusterSession implements AutoCloseable {
+final class ClusterConnection implements AutoCloseable {
     private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(2);
 
     /** {@code image} includes every change that was committed when the controller answered. */
@@ -54,7 +54,8 @@ final class ClusterSession implements AutoCloseable {
     private final Transport transport;
     private final ClusterObserver observer;
 
-    ClusterSession(String clusterId, SortedMap<Integer, Endpoint> voters, InternalSecurity security, Duration timeout) {
+    ClusterConnection(
+            String clusterId, SortedMap<Integer, Endpoint> voters, InternalSecurity security, Duration timeout) {
         this.clusterId = clusterId;
         this.voters = voters;
         this.timeout = timeout;
