@@ -3,11 +3,13 @@
 
 import argparse
 import bisect
-import itertools
 import json
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
+
+from check_cleanup import assign_offsets, check_compaction, check_retention, read_writes
+from fault_schedule import BROKER_IDS
 
 SOCKET_TIMEOUT_S = 3
 # Covers the offset between the machines' clocks, and the polling of the fault control file.
@@ -28,28 +30,28 @@ def read_events(path):
         yield from map(json.loads, history)
 
 
-def find_outages(node_events, replicas):
-    """Returns the disjoint, sorted intervals in which at least two of the replicas could not write."""
-    intervals = [
-        event
-        for event in node_events
-        if event["event"] == "interval" and event["kind"] in FAULTS_WITHOUT_WRITES and event["node"] in replicas
-    ]
-    overlaps = [
-        (
-            max(first["start_time"], second["start_time"]) + CLOCK_MARGIN_S,
-            min(first["time"], second["time"]) - CLOCK_MARGIN_S,
-        )
-        for first, second in itertools.combinations(intervals, 2)
-        if first["node"] != second["node"]
-    ]
-    outages = []
-    for start_time, end_time in sorted(overlap for overlap in overlaps if overlap[0] < overlap[1]):
-        if outages and start_time <= outages[-1][1]:
-            outages[-1] = (outages[-1][0], max(end_time, outages[-1][1]))
-        else:
-            outages.append((start_time, end_time))
+def find_outages(node_events, min_broker_count):
+    """Returns the disjoint, sorted intervals in which at least min_broker_count brokers could not write."""
+    changes = []
+    for event in node_events:
+        if event["event"] == "interval" and event["kind"] in FAULTS_WITHOUT_WRITES and event["node"] in BROKER_IDS:
+            start_time, end_time = event["start_time"] + CLOCK_MARGIN_S, event["time"] - CLOCK_MARGIN_S
+            if start_time < end_time:
+                changes += [(start_time, 1), (end_time, -1)]
+    outages, broker_count = [], 0
+    for change_time, change in sorted(changes):
+        broker_count += change
+        if change == 1 and broker_count == min_broker_count:
+            start_time = change_time
+        elif change == -1 and broker_count == min_broker_count - 1:
+            outages.append((start_time, change_time))
     return outages
+
+
+def find_outage_end(outages, send_time):
+    """Returns the end of the last outage that began before send_time, or 0."""
+    index = bisect.bisect(outages, (send_time,))
+    return outages[index - 1][1] if index else 0
 
 
 def is_indeterminate(acknowledged, start_time, end_time):
@@ -66,7 +68,8 @@ class HistoryChecker:
         self.log = defaultdict(dict)
         self.positions = {}
         self.end_offsets = []
-        self.outages = []
+        # Substitutes and reassignments can put a replica on any broker.
+        self.outages = find_outages(node_events, len(BROKER_IDS) - 1)
 
     def report_violation(self, kind, *details):
         self.violations[kind].append(details)
@@ -94,8 +97,7 @@ class HistoryChecker:
         next_offsets = Counter()
         for kind, _, fields in self.read_history(path):
             if kind == "log-end":
-                self.end_offsets, assignment = fields
-                self.outages = [find_outages(self.node_events, replicas) for replicas in assignment]
+                self.end_offsets = fields[0]
             elif kind == "read":
                 record_id, partition, offset = fields
                 if offset != next_offsets[partition]:
@@ -125,9 +127,8 @@ class HistoryChecker:
         for kind, event_time, fields in self.read_history(path):
             if kind == "send":
                 record_id, partition = fields
-                index = bisect.bisect(self.outages[partition], (event_time,))
-                outage_end_time = self.outages[partition][index - 1][1] if index else 0
-                self.counts["sends with two replicas unable to write"] += event_time < outage_end_time
+                outage_end_time = find_outage_end(self.outages, event_time)
+                self.counts["sends with fewer than two brokers able to write"] += event_time < outage_end_time
                 pending_sends[record_id] = (partition, self.positions.pop(record_id, None), outage_end_time)
             elif kind == "ack":
                 record_id, _, offset = fields
@@ -145,6 +146,17 @@ class HistoryChecker:
                 self.report_violation("PRODUCER_ERROR", event_time, *fields)
         for record_id in pending_sends:
             self.report_violation("UNANSWERED_SEND", record_id)
+
+    def check_quorum(self):
+        """The topic has a replica on every broker, and min.insync.replicas is one below their count."""
+        outages = find_outages(self.node_events, 2)
+        writes = read_writes(self, "quorum")
+        assign_offsets(self, writes)
+        for write in writes:
+            outage_end_time = find_outage_end(outages, write.send_time)
+            self.counts["quorum sends with two replicas unable to write"] += write.send_time < outage_end_time
+            if write.ack_time < outage_end_time:
+                self.report_violation("ACK_BELOW_MIN_ISR", write)
 
     def check_producer_epochs(self):
         """No send times out in a run, so only a sequence error raises an epoch. That can duplicate records, but rarely does."""
@@ -172,6 +184,14 @@ class HistoryChecker:
             if kind == "read":
                 self.check_read(path, event_time, fields, next_offsets)
         self.check_reached_end(path, next_offsets)
+
+    def check_replay_consumer(self, path):
+        next_offsets = {}
+        for kind, event_time, fields in self.read_history(path):
+            if kind == "seek":
+                next_offsets[fields[0]] = fields[1]
+            elif kind == "read":
+                self.check_read(path, event_time, fields, next_offsets)
 
     def check_group(self, paths):
         """The members together read every offset, and each assignment resumes at or after the last acknowledged commit."""
@@ -278,6 +298,7 @@ class HistoryChecker:
             ("final", self.check_final_log),
             ("producer", self.check_producer),
             ("tail", self.check_tail_consumer),
+            ("replay", self.check_replay_consumer),
             ("committer", self.check_committer),
             ("churn", self.check_topic_churn),
             ("deleter", self.check_log_start),
@@ -288,6 +309,10 @@ class HistoryChecker:
         for record_id, position in self.positions.items():
             self.report_violation("INVENTED_RECORD", record_id, position)
         self.check_group(self.list_histories("member"))
+        self.check_quorum()
+        check_retention(self)
+        if any(self.directory.glob("compaction*")):
+            check_compaction(self)
         self.check_producer_epochs()
         self.check_node_events()
 

@@ -16,12 +16,15 @@ import threading
 import time
 from pathlib import Path
 
+import record_cleanup
 from confluent_kafka import OFFSET_INVALID, Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
+from fault_schedule import BROKER_IDS
 
 TOPIC = "librdkafka-history"
 PARTITIONS = range(48)
-ASSIGNMENT = [[(partition + rank) % 4 + 1 for rank in range(3)] for partition in PARTITIONS]
+ASSIGNMENT = [[(partition + rank) % len(BROKER_IDS) + 1 for rank in range(3)] for partition in PARTITIONS]
+RACK_NAMES = [f"rack-{broker_id}" for broker_id in BROKER_IDS]
 ZIPF_WEIGHTS = list(itertools.accumulate(1 / (partition + 1) for partition in PARTITIONS))
 SHORT_TIMEOUTS = {"socket.timeout.ms": 3000, "reconnect.backoff.max.ms": 500}
 FAST_RETRIES = {**SHORT_TIMEOUTS, "request.timeout.ms": 3000, "retry.backoff.ms": 10, "reconnect.backoff.ms": 20}
@@ -132,6 +135,29 @@ class Recorder:
         while not stop_event.is_set():
             self.consume_batch(consumer)
         consumer.close()
+
+    def run_replay_consumer(self):
+        """Reads from random old offsets, which an incomplete leader lacks, in a random rack."""
+        rng = random.Random(self.name)
+        while self.is_running():
+            consumer = self.create_consumer(self.name, {**SHORT_TIMEOUTS, "client.rack": rng.choice(RACK_NAMES), "queued.min.messages": 500, "max.partition.fetch.bytes": 32768})
+            for partition in rng.sample(PARTITIONS, 8):
+                try:
+                    _, end_offset = consumer.get_watermark_offsets(TopicPartition(TOPIC, partition), 3) or (0, 0)
+                except KafkaException:
+                    continue
+                start_offset = rng.randint(0, max(0, end_offset))
+                self.record_event("seek", partition, start_offset)
+                consumer.assign([TopicPartition(TOPIC, partition, start_offset)])
+                for message in consumer.consume(300, 2):
+                    self.record_message(message, {})
+            consumer.close()
+
+    def run_quorum_producer(self):
+        """Writes to a topic with a replica on every broker, so no substitute can lift it above min.insync.replicas."""
+        config = {"min.insync.replicas": str(len(BROKER_IDS) - 1)}
+        record_cleanup.create_topic(self, "quorum", 6, config, len(BROKER_IDS))
+        record_cleanup.write_records(self, "quorum", 100, lambda sequence: {"partition": sequence % 6, "value": "value"})
 
     def commit_offsets(self, consumer, group_id, topic, positions):
         start_time = time.time()
@@ -268,7 +294,7 @@ class Recorder:
     def read_final_log(self):
         consumer = self.create_consumer(self.name, {"fetch.queue.backoff.ms": 10})
         end_offsets = [consumer.get_watermark_offsets(TopicPartition(TOPIC, partition), 60)[1] for partition in PARTITIONS]
-        self.record_event("log-end", end_offsets, ASSIGNMENT)
+        self.record_event("log-end", end_offsets)
         consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in PARTITIONS])
         positions = {}
         deadline = time.time() + DRAIN_TIMEOUT_S
@@ -305,6 +331,7 @@ def main():
     parser.add_argument("--bootstrap-server", required=True)
     parser.add_argument("--end-at", type=float, required=True, help="Unix time of the last send")
     parser.add_argument("--output", type=Path, required=True, help="new directory for the histories and client logs")
+    parser.add_argument("--compaction", action="store_true", help="also write and scan a compacted topic")
     options = parser.parse_args()
     options.output.mkdir(parents=True)
     start_recorder(options, "setup", create_topic).join()
@@ -320,9 +347,20 @@ def main():
         ("2s", 2, 1, 80, {**FAST_RETRIES, "linger.ms": 0}),
         ("burst", 0.1, 0.5, 500, {**SHORT_TIMEOUTS, "linger.ms": 0, "batch.num.messages": 2}),
     ]]
+    producers += [
+        start_recorder(options, "quorum", Recorder.run_quorum_producer),
+        start_recorder(options, "retention-writer", record_cleanup.write_retained_records),
+    ]
+    scanners = []
+    if options.compaction:
+        producers.append(start_recorder(options, "compaction-writer", record_cleanup.write_compacted_records))
+        scanners = [start_recorder(options, f"compaction-scanner-{index}", record_cleanup.scan_compacted_topic, stop_event, RACK_NAMES[index::3]) for index in range(3)]
     other_clients = [
         start_recorder(options, "tail-default", Recorder.run_tail_consumer, stop_event, {}),
         start_recorder(options, "tail-fast", Recorder.run_tail_consumer, stop_event, SHORT_TIMEOUTS),
+        *(start_recorder(options, f"tail-{rack_name}", Recorder.run_tail_consumer, stop_event, {**SHORT_TIMEOUTS, "client.rack": rack_name, "topic.metadata.refresh.interval.ms": 10000}) for rack_name in RACK_NAMES[:2]),
+        *(start_recorder(options, f"replay-{index}", Recorder.run_replay_consumer) for index in range(2)),
+        start_recorder(options, "retention-poller", record_cleanup.poll_log_starts),
         start_recorder(options, "member-stable", Recorder.run_group_member, stop_event, whole_run_s),
         start_recorder(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
         *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in range(4)),
@@ -337,6 +375,7 @@ def main():
     time.sleep(max(0, drain_end_time - time.time()))
     stop_event.set()
     join_processes(other_clients, time.time() + 30)
+    join_processes(scanners, time.time() + DRAIN_TIMEOUT_S)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,6 @@
 
 import argparse
 import fcntl
-import itertools
 import json
 import os
 import random
@@ -16,9 +15,8 @@ import urllib.request
 from http.client import HTTPException
 from pathlib import Path
 
-BROKER_IDS = [1, 2, 3, 4]
-CONTROLLER_IDS = [101, 102, 103]
-ACTIVE_CONTROLLER = "active-controller"
+from fault_schedule import ACTIVE_CONTROLLER, BROKER_IDS, CONTROLLER_IDS, build_clock_schedule, build_schedule
+
 INJECTED_FAULTS = {
     "stall": "disk=stall-writes",
     "stall-all": "disk=stall-all",
@@ -27,70 +25,26 @@ INJECTED_FAULTS = {
     "throttle": "disk.bytes.per.second=300000",
     "control-delay": "control.delay.ms=2500",
 }
-COMMON_KINDS = ["kill", "kill", "pause", "pause", "stop", "stall", "stall-all", "io-error", "injected-full", "full"]
 
 
-def build_schedule(seed, duration_s):
-    """Yields (start_s, kind, targets, length_s). Faults that destroy data are at least 75 s apart."""
-    rng = random.Random(seed)
-    destructive_faults = itertools.cycle(
-        [
-            ("wipe", [1]),
-            ("wipe", [101]),
-            ("old-disk", [2]),
-            ("corrupt", [3]),
-            ("old-disk", [102]),
-            ("wipe", [4]),
-            ("wipe", [103]),
-            ("old-disk", [1]),
-            ("corrupt", [3]),
-            ("old-disk", [101]),
-            ("wipe", [2]),
-            ("wipe", [102]),
-            ("old-disk", [4]),
-            ("corrupt", [3]),
-            ("old-disk", [103]),
-        ]
-    )
-    start_s = 0
-    while True:
-        destructive_kind, destructive_targets = next(destructive_faults)
-        faults = [
-            ("kill", BROKER_IDS),
-            (rng.choice(["staggered-kill", "staggered-kill", "stall-then-kill"]), BROKER_IDS),
-            (rng.choice(COMMON_KINDS + ["throttle"]), rng.sample(BROKER_IDS, 1)),
-            (rng.choice(COMMON_KINDS + ["throttle"]), rng.sample(BROKER_IDS, 1)),
-            (rng.choice(COMMON_KINDS), rng.sample(BROKER_IDS, rng.choice([2, 2, 4]))),
-            (
-                rng.choice(COMMON_KINDS),
-                rng.choice([[ACTIVE_CONTROLLER], rng.sample(CONTROLLER_IDS, rng.randint(1, 3))]),
-            ),
-            ("control-delay", rng.sample(BROKER_IDS, 3)),
-        ]
-        rng.shuffle(faults)
-        if destructive_kind == "old-disk":
-            faults.insert(rng.randint(0, 4), ("copy-disk", destructive_targets))
-        if destructive_kind == "corrupt":
-            faults.insert(1, ("full-election", CONTROLLER_IDS))
-        for kind, targets in faults:
-            length_s = rng.choice([0.1, 0.5, 1, 2, 3, 5, 7, 12 if len(targets) == 1 else 2])
-            if kind == "full-election":
-                length_s = 9
-            if start_s + length_s > duration_s:
-                return
-            if kind == "control-delay":
-                # Pausing the remaining broker makes the delayed ISR proposals stale.
-                length_s = 6
-                yield start_s + 1, "pause", list(set(BROKER_IDS) - set(targets)), 2.5
-            yield start_s, kind, targets, length_s
-            start_s += length_s + rng.uniform(2, 6) + (7 if targets == BROKER_IDS else 0)
-        if start_s + 25 < duration_s:
-            yield start_s, destructive_kind, destructive_targets, 0
-            start_s += 25
+class ReferenceClock:
+    """The Unix time without this node's injected clock jumps."""
 
+    def __init__(self, state_directory):
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        origin_file = state_directory / f"clock-origin-{boot_id}"
+        if not origin_file.exists():
+            origin_file.write_text(str(time.time() - time.monotonic()))
+        self.origin = float(origin_file.read_text())
 
-def sleep_until(unix_time):
-    time.sleep(max(0, unix_time - time.time()))
+    def get_time(self):
+        return self.origin + time.monotonic()
+
+    def sleep_until(self, unix_time):
+        time.sleep(max(0, unix_time - self.get_time()))
+
+    def set_wall_clock(self, offset_s):
+        time.clock_settime(time.CLOCK_REALTIME, self.get_time() + offset_s)
 
 
 def fetch_metrics():
@@ -105,6 +59,7 @@ class Node:
     def __init__(self, options):
         self.options = options
         self.process = None
+        self.clock = ReferenceClock(options.state)
         self.rng = random.Random(f"{options.seed}-{options.node_id}")
         self.data_directory = options.volume / "data"
         self.filler_file = options.volume / "filler"
@@ -115,7 +70,7 @@ class Node:
 
     def log_event(self, event, **fields):
         with open(self.options.output / "events.jsonl", "a") as log:
-            print(json.dumps({"time": time.time(), "node": self.options.node_id, "event": event, **fields}), file=log)
+            print(json.dumps({"time": self.clock.get_time(), "node": self.options.node_id, "event": event, **fields}), file=log)
 
     def write_config(self):
         voters = ",".join(f"{i}@{host}:9093" for i, host in zip(CONTROLLER_IDS, self.options.controllers.split(",")))
@@ -138,6 +93,8 @@ class Node:
                 "inter.broker.listener.name=INTERNAL",
                 "auto.create.topics.enable=false",
             ]
+            if self.options.racks:
+                lines.append(f"broker.rack=rack-{self.options.node_id}")
         self.config_file.write_text("\n".join(lines) + "\n")
 
     def set_injected_fault(self, setting):
@@ -166,7 +123,7 @@ class Node:
 
     def hold_fault(self, kind, length_s):
         """Logs an interval during all of which the fault was in effect."""
-        start_time = time.time()
+        start_time = self.clock.get_time()
         time.sleep(length_s)
         self.log_event("interval", kind=kind, start_time=start_time)
 
@@ -207,8 +164,8 @@ class Node:
 
     def keep_volume_full(self, length_s):
         """Also takes the blocks that the node frees."""
-        end_time = time.time() + length_s
-        while time.time() < end_time:
+        end_time = time.monotonic() + length_s
+        while time.monotonic() < end_time:
             self.fill_volume()
             time.sleep(0.005)
 
@@ -218,10 +175,12 @@ class Node:
             return subprocess.run(command, stdout=log, stderr=log, check=False).returncode == 0
 
     def apply_fault(self, kind, targets, length_s, index):
-        lacks_copy = kind == "old-disk" and not self.copy_directory.exists()
-        if kind in ("wipe", "old-disk", "corrupt") and (lacks_copy or not self.wait_until_healthy()):
-            self.log_event("skipped", kind=kind, index=index)
-            return
+        if kind in ("wipe", "old-disk", "corrupt"):
+            fault_time = self.clock.get_time() + length_s
+            if (kind == "old-disk" and not self.copy_directory.exists()) or not self.wait_until_healthy():
+                self.log_event("skipped", kind=kind, index=index)
+                return
+            self.clock.sleep_until(fault_time)
         self.log_event("fault", kind=kind, targets=targets, index=index)
         if kind in INJECTED_FAULTS:
             self.set_injected_fault(INJECTED_FAULTS[kind])
@@ -282,6 +241,17 @@ class Node:
             if counters and pid == self.process.pid:
                 (self.options.output / f"counters-{pid}.txt").write_text("\n".join(counters) + "\n")
 
+    def apply_clock_jumps(self):
+        for start_s, end_s, node_id, offset_s in build_clock_schedule(self.options.seed, self.options.duration):
+            if node_id != self.options.node_id:
+                continue
+            if self.clock.get_time() < self.options.start_at + end_s:
+                self.clock.sleep_until(self.options.start_at + start_s)
+                self.clock.set_wall_clock(offset_s)
+                self.log_event("fault", kind="clock-jump", index=start_s, offset_s=offset_s)
+                self.clock.sleep_until(self.options.start_at + end_s)
+            self.clock.set_wall_clock(0)
+
     def is_target(self, targets):
         if targets == [ACTIVE_CONTROLLER]:
             return "\nrunflat_controller_active 1" in fetch_metrics()
@@ -295,14 +265,15 @@ class Node:
         self.write_config()
         self.start_process()
         threading.Thread(target=self.save_metrics, daemon=True).start()
+        threading.Thread(target=self.apply_clock_jumps, daemon=True).start()
         last_fault = None
         for index, (start_s, kind, targets, length_s) in enumerate(
             build_schedule(self.options.seed, self.options.duration)
         ):
             start_time = self.options.start_at + start_s
-            if start_time < time.time() - 2:
+            if start_time < self.clock.get_time() - 2:
                 continue
-            sleep_until(start_time)
+            self.clock.sleep_until(start_time)
             self.restart_if_exited(last_fault)
             if self.is_target(targets):
                 self.apply_fault(kind, targets, length_s, index)
@@ -324,6 +295,7 @@ def main():
     )
     parser.add_argument("--state", type=Path, required=True, help="directory on another volume, for the old disk copy")
     parser.add_argument("--output", type=Path, required=True, help="directory for logs, events and counters")
+    parser.add_argument("--racks", action="store_true", help="one rack per broker, which enables follower reads")
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--start-at", type=float, required=True, help="Unix time of the first fault")
     parser.add_argument("--duration", type=float, required=True, help="seconds with faults")
