@@ -6,8 +6,9 @@ import time
 
 from confluent_kafka import OFFSET_BEGINNING, OFFSET_INVALID, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
+from record_admin import SHORT_TIMEOUTS
 
-SHORT_TIMEOUTS = {"socket.timeout.ms": 3000, "request.timeout.ms": 3000, "reconnect.backoff.max.ms": 500}
+PRODUCER_CONFIG = {**SHORT_TIMEOUTS, "request.timeout.ms": 3000, "enable.idempotence": True}
 RETENTION_S = 45
 # By partition. Timestamps that are far in the past or in the future must not shorten the retention time either.
 TIMESTAMP_OFFSETS_S = [0, 0, 0, 0, 0, 0, 0, 0, -3600, -3600, 1800, 1800]
@@ -31,7 +32,7 @@ def write_records(recorder, topic, rate, build_record, overrides=None):
         else:
             recorder.record_event("ack", sequence, message.offset())
 
-    producer = Producer({**recorder.config, **SHORT_TIMEOUTS, "enable.idempotence": True, **(overrides or {})})
+    producer = Producer({**recorder.config, **PRODUCER_CONFIG, **(overrides or {})})
     start_time = time.time()
     for sequence in itertools.takewhile(lambda _: recorder.is_running(), itertools.count()):
         while (delay_s := start_time + sequence / rate - time.time()) > 0:

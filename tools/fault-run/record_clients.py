@@ -9,28 +9,34 @@ import math
 import multiprocessing
 import os
 import random
-import socket
-import struct
 import sys
 import threading
 import time
 from pathlib import Path
 
+import record_admin
 import record_cleanup
-from confluent_kafka import OFFSET_INVALID, Consumer, KafkaError, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic
 from fault_schedule import BROKER_IDS
+from record_admin import SHORT_TIMEOUTS
 
 TOPIC = "librdkafka-history"
 PARTITIONS = range(48)
 ASSIGNMENT = [[(partition + rank) % len(BROKER_IDS) + 1 for rank in range(3)] for partition in PARTITIONS]
 RACK_NAMES = [f"rack-{broker_id}" for broker_id in BROKER_IDS]
 ZIPF_WEIGHTS = list(itertools.accumulate(1 / (partition + 1) for partition in PARTITIONS))
-SHORT_TIMEOUTS = {"socket.timeout.ms": 3000, "reconnect.backoff.max.ms": 500}
 FAST_RETRIES = {**SHORT_TIMEOUTS, "request.timeout.ms": 3000, "retry.backoff.ms": 10, "reconnect.backoff.ms": 20}
 # Keeps several small batches per partition in flight at the instant when a broker becomes the leader.
-CONTINUOUS_RETRIES = {**FAST_RETRIES, "retry.backoff.ms": 2, "retry.backoff.max.ms": 5, "reconnect.backoff.max.ms": 50,
-                      "topic.metadata.refresh.fast.interval.ms": 5, "linger.ms": 0, "batch.num.messages": 3}
+CONTINUOUS_RETRIES = {
+    **FAST_RETRIES,
+    "retry.backoff.ms": 2,
+    "retry.backoff.max.ms": 5,
+    "reconnect.backoff.max.ms": 50,
+    "topic.metadata.refresh.fast.interval.ms": 5,
+    "linger.ms": 0,
+    "batch.num.messages": 3,
+}
 DRAIN_TIMEOUT_S = 150
 # With 3 records per batch, the client cannot catch up on the slow link between outages, whatever the broker. Without a
 # limit its backlog reaches the delivery timeout. See journal/librdkafka-backlog.md.
@@ -39,7 +45,7 @@ CONTINUOUS_MAX_BACKLOG_COUNT = 2000
 
 def build_value(record_id):
     digest = hashlib.sha256(record_id.encode()).hexdigest()
-    return f"{record_id} {digest[:8 + int(digest[0], 16) * 3]}".encode()
+    return f"{record_id} {digest[: 8 + int(digest[0], 16) * 3]}".encode()
 
 
 def parse_record_id(value):
@@ -51,11 +57,11 @@ def parse_record_id(value):
 class Recorder:
     """The clients of one process, and their history file."""
 
-    def __init__(self, options, name):
+    def __init__(self, options, name, history):
         self.options = options
         self.name = name
         self.config = {"bootstrap.servers": options.bootstrap_server, "client.id": name}
-        self.history = open(options.output / f"{name}.jsonl", "w", buffering=1)
+        self.history = history
         self.lock = threading.Lock()
 
     def record_event(self, kind, *fields):
@@ -66,8 +72,16 @@ class Recorder:
         return time.time() < self.options.end_at
 
     def create_consumer(self, group_id, overrides):
-        return Consumer({**self.config, "group.id": group_id, "enable.auto.commit": False, "check.crcs": True,
-                         "auto.offset.reset": "error", **overrides})
+        return Consumer(
+            {
+                **self.config,
+                "group.id": group_id,
+                "enable.auto.commit": False,
+                "check.crcs": True,
+                "auto.offset.reset": "error",
+                **overrides,
+            }
+        )
 
     def run_producer(self, producer_name, lifetime_s, rate, overrides, max_backlog_count):
         def record_error(error):
@@ -81,8 +95,16 @@ class Recorder:
             else:
                 self.record_event("ack", record_id, message.partition(), message.offset())
 
-        producer = Producer({**self.config, "client.id": producer_name, "enable.idempotence": True, "debug": "eos",
-                             "error_cb": record_error, **overrides})
+        producer = Producer(
+            {
+                **self.config,
+                "client.id": producer_name,
+                "enable.idempotence": True,
+                "debug": "eos",
+                "error_cb": record_error,
+                **overrides,
+            }
+        )
         rng = random.Random(producer_name)
         start_time = time.time()
         try:
@@ -140,7 +162,15 @@ class Recorder:
         """Reads from random old offsets, which an incomplete leader lacks, in a random rack."""
         rng = random.Random(self.name)
         while self.is_running():
-            consumer = self.create_consumer(self.name, {**SHORT_TIMEOUTS, "client.rack": rng.choice(RACK_NAMES), "queued.min.messages": 500, "max.partition.fetch.bytes": 32768})
+            consumer = self.create_consumer(
+                self.name,
+                {
+                    **SHORT_TIMEOUTS,
+                    "client.rack": rng.choice(RACK_NAMES),
+                    "queued.min.messages": 500,
+                    "max.partition.fetch.bytes": 32768,
+                },
+            )
             for partition in rng.sample(PARTITIONS, 8):
                 try:
                     _, end_offset = consumer.get_watermark_offsets(TopicPartition(TOPIC, partition), 3) or (0, 0)
@@ -157,12 +187,16 @@ class Recorder:
         """Writes to a topic with a replica on every broker, so no substitute can lift it above min.insync.replicas."""
         config = {"min.insync.replicas": str(len(BROKER_IDS) - 1)}
         record_cleanup.create_topic(self, "quorum", 6, config, len(BROKER_IDS))
-        record_cleanup.write_records(self, "quorum", 100, lambda sequence: {"partition": sequence % 6, "value": "value"})
+        record_cleanup.write_records(
+            self, "quorum", 100, lambda sequence: {"partition": sequence % 6, "value": "value"}
+        )
 
     def commit_offsets(self, consumer, group_id, topic, positions):
         start_time = time.time()
         try:
-            results = consumer.commit(offsets=[TopicPartition(topic, *item) for item in positions.items()], asynchronous=False)
+            results = consumer.commit(
+                offsets=[TopicPartition(topic, *item) for item in positions.items()], asynchronous=False
+            )
             acknowledged = {result.partition for result in results if not result.error}
         except KafkaException:
             acknowledged = set()
@@ -176,8 +210,16 @@ class Recorder:
 
         positions = {}
         while not stop_event.is_set():
-            consumer = self.create_consumer("group", {**SHORT_TIMEOUTS, "auto.offset.reset": "earliest", "session.timeout.ms": 10000,
-                                                      "heartbeat.interval.ms": 1000, "max.poll.interval.ms": 60000})
+            consumer = self.create_consumer(
+                "group",
+                {
+                    **SHORT_TIMEOUTS,
+                    "auto.offset.reset": "earliest",
+                    "session.timeout.ms": 10000,
+                    "heartbeat.interval.ms": 1000,
+                    "max.poll.interval.ms": 60000,
+                },
+            )
             consumer.subscribe([TOPIC], on_assign=record_assignment, on_revoke=lambda *_: positions.clear())
             close_time = time.time() + lifetime_s
             while not stop_event.is_set() and (time.time() < close_time or not self.is_running()):
@@ -206,109 +248,31 @@ class Recorder:
             self.record_event("offsets", self.name, self.fetch_offsets(reader, TOPIC, range(4)))
             time.sleep(0.03)
 
-    def recreate_topic(self, admin, replicas):
-        """Returns True only if this call's creation was acknowledged."""
-        try:
-            admin.delete_topics([self.name], request_timeout=8, operation_timeout=5)[self.name].result()
-        except KafkaException as error:
-            if error.args[0].code() != KafkaError.UNKNOWN_TOPIC_OR_PART:
-                self.record_event("admin-error", "delete", error.args[0].name())
-                return False
-        try:
-            topic = NewTopic(self.name, 1, replica_assignment=[replicas])
-            admin.create_topics([topic], request_timeout=8, operation_timeout=5)[self.name].result()
-            return True
-        except KafkaException as error:
-            self.record_event("admin-error", "create", error.args[0].name())
-            return False
-
-    def run_topic_churn(self):
-        """Recreates one topic on alternating broker pairs. New clients write, read and commit each generation."""
-        for generation in itertools.takewhile(lambda _: self.is_running(), itertools.count(1)):
-            time.sleep(0.5)
-            if not self.recreate_topic(AdminClient(self.config), [[1, 2], [3, 4]][generation % 2]):
-                continue
-            consumer = self.create_consumer(self.name, {**SHORT_TIMEOUTS, "session.timeout.ms": 6000})
-            for _, offset in self.fetch_offsets(consumer, self.name, [0]):
-                self.record_event("churn-offset", generation, offset)
-            producer = Producer({**self.config, "enable.idempotence": True, "message.timeout.ms": 5000})
-            for index in range(5):
-                producer.produce(self.name, f"{generation}:{index}".encode(), partition=0)
-            producer.flush(7)
-            del producer
-            consumer.assign([TopicPartition(self.name, 0, 0)])
-            values = [message.value().decode() for message in consumer.consume(5, 3) if not message.error()]
-            if values:
-                self.record_event("churn-read", generation, values)
-                self.commit_offsets(consumer, self.name, self.name, {0: generation})
-            consumer.close()
-
-    def run_record_deletion(self):
-        """Deletes all but the last acknowledged record every 2 s, and polls the log start in between.
-
-        The admin client returns OFFSET_INVALID instead of an error when it reaches no leader.
-        """
-        def request_deletion(offset):
-            self.record_event("delete-request", offset)
-            for future in admin.delete_records([TopicPartition(self.name, 0, offset)], request_timeout=5).values():
-                if future.result(10).low_watermark != OFFSET_INVALID:
-                    self.record_event("delete-ack", offset, future.result().low_watermark)
-
-        admin = AdminClient(self.config)
-        admin.create_topics([NewTopic(self.name, 1, 3)])[self.name].result()
-        producer = Producer({**self.config, **SHORT_TIMEOUTS, "enable.idempotence": True})
-        offsets = [0]
-        for index in itertools.takewhile(lambda _: self.is_running(), itertools.count(1)):
-            time.sleep(0.05)
-            producer.produce(self.name, b"value", partition=0, on_delivery=lambda _, message: offsets.append(message.offset() or 0))
-            producer.poll(0)
-            try:
-                if index % 40 == 0:
-                    request_deletion(max(offsets))
-                for future in admin.list_offsets({TopicPartition(self.name, 0): OffsetSpec.earliest()}, request_timeout=5).values():
-                    if future.result(10).offset != OFFSET_INVALID:
-                        self.record_event("log-start", future.result().offset)
-            except (KafkaException, TimeoutError):
-                continue
-
-    def poll_broker_list(self, address):
-        """Records each change of the broker count in one broker's Metadata v1 responses, which librdkafka does not expose."""
-        host, port = address.split(":")
-        # Size, API key, version, correlation ID, an empty client ID and no topics.
-        request = struct.pack(">ihhihi", 14, 3, 1, 0, 0, 0)
-        last_count = None
-        while self.is_running():
-            try:
-                with socket.create_connection((host, port), 3) as connection, connection.makefile("rb") as stream:
-                    while self.is_running():
-                        connection.sendall(request)
-                        (size,) = struct.unpack(">i", stream.read(4))
-                        _, broker_count = struct.unpack_from(">ii", stream.read(size))
-                        if broker_count != last_count:
-                            self.record_event("broker-count", broker_count)
-                        last_count = broker_count
-                        time.sleep(0.02)
-            except (OSError, struct.error):
-                time.sleep(0.02)
-
     def read_final_log(self):
         consumer = self.create_consumer(self.name, {"fetch.queue.backoff.ms": 10})
-        end_offsets = [consumer.get_watermark_offsets(TopicPartition(TOPIC, partition), 60)[1] for partition in PARTITIONS]
+        end_offsets = [
+            consumer.get_watermark_offsets(TopicPartition(TOPIC, partition), 60)[1] for partition in PARTITIONS
+        ]
         self.record_event("log-end", end_offsets)
         consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in PARTITIONS])
         positions = {}
         deadline = time.time() + DRAIN_TIMEOUT_S
-        while time.time() < deadline and any(positions.get(partition, 0) < end_offsets[partition] for partition in PARTITIONS):
+        while time.time() < deadline and any(
+            positions.get(partition, 0) < end_offsets[partition] for partition in PARTITIONS
+        ):
             positions.update(self.consume_batch(consumer))
         consumer.close()
 
 
 def start_recorder(options, name, method, *arguments):
     def run_method():
-        os.dup2(os.open(options.output / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), sys.stderr.fileno())
-        recorder = Recorder(options, name)
-        method(recorder, *arguments)
-        recorder.record_event("done")
+        os.dup2(
+            os.open(options.output / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), sys.stderr.fileno()
+        )
+        with open(options.output / f"{name}.jsonl", "w", buffering=1) as history:
+            recorder = Recorder(options, name, history)
+            method(recorder, *arguments)
+            recorder.record_event("done")
 
     process = multiprocessing.get_context("fork").Process(target=run_method, daemon=True)
     process.start()
@@ -337,16 +301,19 @@ def main():
     start_recorder(options, "setup", create_topic).join()
     stop_event = multiprocessing.Event()
     whole_run_s = options.end_at - time.time()
-    producers = [start_recorder(options, f"producer-{name}", Recorder.run_producers, *arguments) for name, *arguments in [
-        ("default", whole_run_s, whole_run_s, 200, {}),
-        ("fast", whole_run_s, whole_run_s, 300, {**FAST_RETRIES, "linger.ms": 0}),
-        ("lz4", whole_run_s, whole_run_s, 100, {**FAST_RETRIES, "compression.type": "lz4", "linger.ms": 20}),
-        ("continuous", whole_run_s, whole_run_s, 200, CONTINUOUS_RETRIES, CONTINUOUS_MAX_BACKLOG_COUNT),
-        ("continuous-20s", 20, 5, 60, CONTINUOUS_RETRIES),
-        ("15s", 15, 5, 80, {"reconnect.backoff.max.ms": 1000}),
-        ("2s", 2, 1, 80, {**FAST_RETRIES, "linger.ms": 0}),
-        ("burst", 0.1, 0.5, 500, {**SHORT_TIMEOUTS, "linger.ms": 0, "batch.num.messages": 2}),
-    ]]
+    producers = [
+        start_recorder(options, f"producer-{name}", Recorder.run_producers, *arguments)
+        for name, *arguments in [
+            ("default", whole_run_s, whole_run_s, 200, {}),
+            ("fast", whole_run_s, whole_run_s, 300, {**FAST_RETRIES, "linger.ms": 0}),
+            ("lz4", whole_run_s, whole_run_s, 100, {**FAST_RETRIES, "compression.type": "lz4", "linger.ms": 20}),
+            ("continuous", whole_run_s, whole_run_s, 200, CONTINUOUS_RETRIES, CONTINUOUS_MAX_BACKLOG_COUNT),
+            ("continuous-20s", 20, 5, 60, CONTINUOUS_RETRIES),
+            ("15s", 15, 5, 80, {"reconnect.backoff.max.ms": 1000}),
+            ("2s", 2, 1, 80, {**FAST_RETRIES, "linger.ms": 0}),
+            ("burst", 0.1, 0.5, 500, {**SHORT_TIMEOUTS, "linger.ms": 0, "batch.num.messages": 2}),
+        ]
+    ]
     producers += [
         start_recorder(options, "quorum", Recorder.run_quorum_producer),
         start_recorder(options, "retention-writer", record_cleanup.write_retained_records),
@@ -354,20 +321,40 @@ def main():
     scanners = []
     if options.compaction:
         producers.append(start_recorder(options, "compaction-writer", record_cleanup.write_compacted_records))
-        scanners = [start_recorder(options, f"compaction-scanner-{index}", record_cleanup.scan_compacted_topic, stop_event, RACK_NAMES[index::3]) for index in range(3)]
+        scanners = [
+            start_recorder(
+                options,
+                f"compaction-scanner-{index}",
+                record_cleanup.scan_compacted_topic,
+                stop_event,
+                RACK_NAMES[index::3],
+            )
+            for index in range(3)
+        ]
     other_clients = [
         start_recorder(options, "tail-default", Recorder.run_tail_consumer, stop_event, {}),
         start_recorder(options, "tail-fast", Recorder.run_tail_consumer, stop_event, SHORT_TIMEOUTS),
-        *(start_recorder(options, f"tail-{rack_name}", Recorder.run_tail_consumer, stop_event, {**SHORT_TIMEOUTS, "client.rack": rack_name, "topic.metadata.refresh.interval.ms": 10000}) for rack_name in RACK_NAMES[:2]),
+        *(
+            start_recorder(
+                options,
+                f"tail-{rack_name}",
+                Recorder.run_tail_consumer,
+                stop_event,
+                {**SHORT_TIMEOUTS, "client.rack": rack_name, "topic.metadata.refresh.interval.ms": 10000},
+            )
+            for rack_name in RACK_NAMES[:2]
+        ),
         *(start_recorder(options, f"replay-{index}", Recorder.run_replay_consumer) for index in range(2)),
         start_recorder(options, "retention-poller", record_cleanup.poll_log_starts),
         start_recorder(options, "member-stable", Recorder.run_group_member, stop_event, whole_run_s),
         start_recorder(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
         *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in range(4)),
-        *(start_recorder(options, f"churn-{index}", Recorder.run_topic_churn) for index in range(4)),
-        *(start_recorder(options, f"deleter-{index}", Recorder.run_record_deletion) for index in range(4)),
-        *(start_recorder(options, f"metadata-{index}", Recorder.poll_broker_list, address)
-          for index, address in enumerate(options.bootstrap_server.split(","))),
+        *(start_recorder(options, f"churn-{index}", record_admin.run_topic_churn) for index in range(4)),
+        *(start_recorder(options, f"deleter-{index}", record_admin.run_record_deletion) for index in range(4)),
+        *(
+            start_recorder(options, f"metadata-{index}", record_admin.poll_broker_list, address)
+            for index, address in enumerate(options.bootstrap_server.split(","))
+        ),
     ]
     join_processes(producers, options.end_at + DRAIN_TIMEOUT_S + 10)
     drain_end_time = time.time() + 20

@@ -70,7 +70,10 @@ class Node:
 
     def log_event(self, event, **fields):
         with open(self.options.output / "events.jsonl", "a") as log:
-            print(json.dumps({"time": self.clock.get_time(), "node": self.options.node_id, "event": event, **fields}), file=log)
+            print(
+                json.dumps({"time": self.clock.get_time(), "node": self.options.node_id, "event": event, **fields}),
+                file=log,
+            )
 
     def write_config(self):
         voters = ",".join(f"{i}@{host}:9093" for i, host in zip(CONTROLLER_IDS, self.options.controllers.split(",")))

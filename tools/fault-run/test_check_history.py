@@ -7,6 +7,19 @@ from pathlib import Path
 
 from check_history import HistoryChecker
 
+# (key, is_tombstone) by offset.
+COMPACTED_WRITES = [("a", False), ("a", False), ("b", False), ("b", True)]
+
+
+def build_writes(writes):
+    sends = [["send", 10, sequence, 0, *write] for sequence, write in enumerate(writes)]
+    return sends + [["ack", 11, sequence, sequence] for sequence in range(len(writes))]
+
+
+def build_scan(start_time, end_time, offsets, is_complete=True):
+    records = [[offset, offset, *COMPACTED_WRITES[offset]] for offset in offsets]
+    return ["scan", end_time, 0, start_time, is_complete, 20, records]
+
 
 def build_reads(sequences):
     return [["read", 12, f"p:{sequence}", 0, offset] for offset, sequence in enumerate(sequences)]
@@ -18,7 +31,7 @@ def build_histories(stored_sequences=(0, 1, 2)):
     return {
         "producer": [["send", 10, f"p:{i}", 0] for i in range(3)]
         + [["ack", 11, f"p:{i}", 0, offsets.get(i)] for i in range(3)],
-        "final": [["log-end", 20, [len(stored_sequences)], [[1, 2, 3]]], *build_reads(stored_sequences)],
+        "final": [["log-end", 20, [len(stored_sequences)]], *build_reads(stored_sequences)],
         "tail": build_reads(stored_sequences),
         "member": [["assign", 9, [0]], *build_reads(stored_sequences), ["commit", 13, "g", 0, 2, True, 12.9]],
         "committer": [
@@ -27,6 +40,12 @@ def build_histories(stored_sequences=(0, 1, 2)):
             ["offsets", 3, "g", [[0, 2]]],
         ],
         "deleter": [["delete-request", 1, 5], ["delete-ack", 1, 5], ["delete-request", 2, 9], ["log-start", 3, 9]],
+        "replay": [["seek", 12, 0, 1], *build_reads(stored_sequences)[1:]],
+        "quorum": build_writes([(None, False)]),
+        "retention-writer": build_writes([(None, False)] * 2),
+        "retention-poller": [["log-start", 20, 0, 0, 45], ["log-start", 56, 0, 2, 45]],
+        "compaction-writer": build_writes(COMPACTED_WRITES),
+        "compaction-scanner": [build_scan(12, 13, [1, 3]), ["final-scans", 50], build_scan(50, 51, [1])],
         "metadata": [["broker-count", 1, 4]],
         "churn": [["churn-read", 1, 1, ["1:0"]], ["commit", 1, "g", 0, 1, True, 1], ["churn-offset", 2, 2, -1]],
     }
@@ -85,6 +104,17 @@ class HistoryCheckerTest(unittest.TestCase):
             ("EMPTY_BROKER_LIST", "metadata", [["broker-count", 2, 0]]),
             ("WRONG_LOG_START", "deleter", [["log-start", 4, 4]]),
             ("WRONG_LOG_START", "deleter", [["log-start", 4, 10]]),
+            ("OFFSET_GAP", "replay", [["seek", 13, 0, 0], ["read", 13, "p:1", 0, 1]]),
+            ("EARLY_DELETION", "retention-poller", [["log-start", 54, 0, 1, 45]]),
+            ("EARLY_DELETION", "retention-poller", [["log-start", 60, 0, 3, 45]]),
+            ("OFFSET_CONFLICT", "retention-writer", [["send", 10, 2, 0, None, False], ["ack", 11, 2, 3]]),
+            ("UNANSWERED_SEND", "quorum", [["send", 10, 1, 0, None, False]]),
+            ("LOST_LATEST_VALUE", "compaction-scanner", [build_scan(60, 61, [0])]),
+            ("DELETED_KEY_RETURNED", "compaction-scanner", [build_scan(60, 61, [1, 2])]),
+            ("EARLY_TOMBSTONE_REMOVAL", "compaction-scanner", [build_scan(20, 21, [1])]),
+            ("NO_COMPACTION", "compaction-scanner", [build_scan(60, 61, [0, 1, 2, 3])]),
+            ("INCOMPLETE_READ", "compaction-scanner", [build_scan(60, 61, [], is_complete=False)]),
+            ("OFFSET_REWIND", "compaction-scanner", [build_scan(60, 61, [3, 1])]),
             ("PRODUCER_ERROR", "producer", [["fatal", 12, "p", "sequence error"]]),
             ("UNANSWERED_SEND", "producer", [["send", 12, "p:3", 0]]),
             ("READ_ERROR", "tail", [["read-error", 13, 0, "_LOG_TRUNCATION", ""]]),
@@ -94,8 +124,15 @@ class HistoryCheckerTest(unittest.TestCase):
                 histories[name] += events
                 self.assertEqual(find_violations(histories), {expected})
 
-    def test_detects_acknowledgment_while_two_replicas_are_down(self):
-        for node_ids, expected in [([1, 2], {"ACK_WITHOUT_TWO_REPLICAS"}), ([1, 4], set())]:
+    def test_detects_retention_that_never_deletes(self):
+        self.assertEqual(find_violations({**build_histories(), "retention-poller": []}), {"NO_DELETION"})
+
+    def test_detects_acknowledgment_while_too_many_brokers_are_down(self):
+        for node_ids, expected in [
+            ([1, 101], set()),
+            ([1, 4], {"ACK_BELOW_MIN_ISR"}),
+            ([1, 2, 3, 4, 5], {"ACK_BELOW_MIN_ISR", "ACK_WITHOUT_TWO_REPLICAS"}),
+        ]:
             events = [
                 {"event": "interval", "kind": "down", "node": node_id, "start_time": 9, "time": 12}
                 for node_id in node_ids
