@@ -123,8 +123,9 @@ class HistoryChecker:
 
     def check_producer(self, path):
         """Removes each sent record from self.positions, so that only invented records remain."""
-        pending_sends = {}
+        pending_sends, kind_counts = {}, Counter()
         for kind, event_time, fields in self.read_history(path):
+            kind_counts[kind] += 1
             if kind == "send":
                 record_id, partition = fields
                 outage_end_time = find_outage_end(self.outages, event_time)
@@ -146,6 +147,9 @@ class HistoryChecker:
                 self.report_violation("PRODUCER_ERROR", event_time, *fields)
         for record_id in pending_sends:
             self.report_violation("UNANSWERED_SEND", record_id)
+        # A producer that limits its backlog never times out on a slow broker.
+        if kind_counts["skip"] > kind_counts["send"]:
+            self.report_violation("MOST_SENDS_SKIPPED", path.stem, kind_counts["skip"], kind_counts["send"])
 
     def check_quorum(self):
         """The topic has a replica on every broker, and min.insync.replicas is one below their count."""

@@ -11,6 +11,7 @@ COMMON_KINDS = ["kill", "kill", "pause", "pause", "stop", "stall", "stall-all", 
 OUTAGE_KINDS = ["kill", "stop", "stop", "pause", "stall", "stall-all", "io-error", "throttle"]
 DAY_S = 86400
 CLOCK_OFFSETS_S = [8 * DAY_S, -DAY_S, 3650 * DAY_S, 600, -600]
+DESTRUCTIVE_KINDS = {"wipe", "old-disk", "corrupt"}
 DESTRUCTIVE_FAULTS = [
     ("wipe", 1),
     ("old-disk", 2),
@@ -33,7 +34,6 @@ class Fault(NamedTuple):
     start_s: float
     kind: str
     targets: list
-    # For a fault that destroys data, the time between its health check and the destruction.
     length_s: float = 0
 
 
@@ -82,14 +82,14 @@ def draw_round(rng, start_s, destructive_kind, destructive_id):
             # Pausing the remaining broker makes the delayed ISR proposals stale.
             faults.append(Fault(start_s + 1, "pause", list(set(BROKER_IDS) - set(targets)), 2.5))
         start_s += length_s + rng.uniform(2, 6) + (7 if targets == BROKER_IDS else 0)
-    start_s += 5
-    faults.append(Fault(start_s, destructive_kind, [destructive_id], 20))
+    faults.append(Fault(start_s + 5, destructive_kind, [destructive_id]))
     if destructive_id in BROKER_IDS:
         # The lost disk may hold substitutes of the first peer. The second fails during the backfill.
         first_id, second_id = rng.sample([node_id for node_id in BROKER_IDS if node_id != destructive_id], 2)
-        faults.append(Fault(start_s + 15, "kill", [first_id], 8))
-        faults.append(Fault(start_s + rng.uniform(23, 28), rng.choice(["kill", "stall", "stop"]), [second_id], 2))
-    return faults, start_s + 33
+        faults.append(Fault(start_s, "kill", [first_id], 8))
+        faults.append(Fault(start_s + rng.uniform(8, 13), rng.choice(["kill", "stall", "stop"]), [second_id], 2))
+    # Leaves time to become healthy, which the next round's loss of a disk requires.
+    return faults, start_s + 45
 
 
 def build_schedule(seed, duration_s):

@@ -85,7 +85,7 @@ def write_compacted_records(recorder):
     config = {
         "cleanup.policy": "compact",
         "delete.retention.ms": str(DELETE_RETENTION_S * 1000),
-        "min.cleanable.dirty.ratio": "0.01",
+        "max.compaction.lag.ms": "3000",
         "segment.ms": "3000",
     }
     create_topic(recorder, COMPACTED_TOPIC, COMPACTED_PARTITION_COUNT, config)

@@ -111,6 +111,7 @@ class Recorder:
             for sequence in range(int(min(lifetime_s, self.options.end_at - start_time) * rate)):
                 time.sleep(max(0, start_time + sequence / rate - time.time()))
                 if len(producer) >= max_backlog_count:
+                    self.record_event("skip")
                     producer.poll(0)
                     continue
                 record_id = f"{producer_name}:{sequence}"

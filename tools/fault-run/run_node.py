@@ -15,7 +15,14 @@ import urllib.request
 from http.client import HTTPException
 from pathlib import Path
 
-from fault_schedule import ACTIVE_CONTROLLER, BROKER_IDS, CONTROLLER_IDS, build_clock_schedule, build_schedule
+from fault_schedule import (
+    ACTIVE_CONTROLLER,
+    BROKER_IDS,
+    CONTROLLER_IDS,
+    DESTRUCTIVE_KINDS,
+    build_clock_schedule,
+    build_schedule,
+)
 
 INJECTED_FAULTS = {
     "stall": "disk=stall-writes",
@@ -172,18 +179,30 @@ class Node:
             self.fill_volume()
             time.sleep(0.005)
 
-    def wait_until_healthy(self):
-        command = [self.options.launcher, "cluster", "status", "--command-config", self.config_file, "--wait", "35s"]
-        with open(self.options.output / "status.log", "a") as log:
-            return subprocess.run(command, stdout=log, stderr=log, check=False).returncode == 0
+    def confirm_health(self, schedule):
+        """Permits each loss of this node's disk once the cluster has been healthy after the previous loss of any disk."""
+        command = [self.options.launcher, "cluster", "status", "--command-config", self.config_file, "--wait"]
+        earliest_time = self.options.start_at - 10
+        for index, fault in enumerate(schedule):
+            if fault.kind not in DESTRUCTIVE_KINDS:
+                continue
+            fault_time = self.options.start_at + fault.start_s
+            marker = self.get_health_marker(index)
+            while self.is_target(fault.targets) and not marker.exists() and self.clock.get_time() < fault_time:
+                self.clock.sleep_until(earliest_time)
+                with open(self.options.output / "status.log", "a") as log:
+                    if subprocess.run([*command, "30s"], stdout=log, stderr=log, check=False).returncode == 0:
+                        marker.touch()
+            earliest_time = fault_time + 10
+
+    def get_health_marker(self, index):
+        return self.options.state / f"healthy-before-{index}"
 
     def apply_fault(self, kind, targets, length_s, index):
-        if kind in ("wipe", "old-disk", "corrupt"):
-            fault_time = self.clock.get_time() + length_s
-            if (kind == "old-disk" and not self.copy_directory.exists()) or not self.wait_until_healthy():
-                self.log_event("skipped", kind=kind, index=index)
-                return
-            self.clock.sleep_until(fault_time)
+        lacks_copy = kind == "old-disk" and not self.copy_directory.exists()
+        if kind in DESTRUCTIVE_KINDS and (lacks_copy or not self.get_health_marker(index).exists()):
+            self.log_event("skipped", kind=kind, index=index)
+            return
         self.log_event("fault", kind=kind, targets=targets, index=index)
         if kind in INJECTED_FAULTS:
             self.set_injected_fault(INJECTED_FAULTS[kind])
@@ -269,10 +288,10 @@ class Node:
         self.start_process()
         threading.Thread(target=self.save_metrics, daemon=True).start()
         threading.Thread(target=self.apply_clock_jumps, daemon=True).start()
+        schedule = build_schedule(self.options.seed, self.options.duration)
+        threading.Thread(target=self.confirm_health, args=(schedule,), daemon=True).start()
         last_fault = None
-        for index, (start_s, kind, targets, length_s) in enumerate(
-            build_schedule(self.options.seed, self.options.duration)
-        ):
+        for index, (start_s, kind, targets, length_s) in enumerate(schedule):
             start_time = self.options.start_at + start_s
             if start_time < self.clock.get_time() - 2:
                 continue

@@ -115,6 +115,7 @@ class HistoryCheckerTest(unittest.TestCase):
             ("NO_COMPACTION", "compaction-scanner", [build_scan(60, 61, [0, 1, 2, 3])]),
             ("INCOMPLETE_READ", "compaction-scanner", [build_scan(60, 61, [], is_complete=False)]),
             ("OFFSET_REWIND", "compaction-scanner", [build_scan(60, 61, [3, 1])]),
+            ("MOST_SENDS_SKIPPED", "producer", [["skip", 12]] * 4),
             ("PRODUCER_ERROR", "producer", [["fatal", 12, "p", "sequence error"]]),
             ("UNANSWERED_SEND", "producer", [["send", 12, "p:3", 0]]),
             ("READ_ERROR", "tail", [["read-error", 13, 0, "_LOG_TRUNCATION", ""]]),
