@@ -146,7 +146,8 @@ lease from the controller: 0 of 100. A timer that notifies the listeners would a
 - `min.insync.replicas` copies were required at the first read of a batch. Listeners run after a delay, so the setting could rise between
   the commit and the read (1 of 400 seeds). The check now needs the same partition state before and after the commit.
 - The order of retries was also required of a burst that met a stopping broker's closed socket (1 of 500 `HANDOVERS` seeds). The broker
-  cannot answer those, and the Java client reverses them. Batches whose connection closes within 25 ms of their sending are exempt.
+  cannot answer those, and the Java client reverses them. Batches whose connection closes within 25 ms of their sending are exempt,
+  if that broker has not led the partition for 150 ms; see the [review](fault-testing.md#review-of-three-changed-checks).
 - franz-go was modelled as never refreshing its metadata after a disconnect. It does, from its backoff, at most every 5 s.
 - The producer state was checked only on the leader that a producer sent to. With the new clients, 60 seeds missed the mutation
   `producer-snapshot`, which seed 2 used to find. It is now checked on every replica that has committed the producer's batches: seed 25.

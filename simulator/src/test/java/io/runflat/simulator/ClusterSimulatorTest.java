@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.ClusterSimulator.Result;
+import io.runflat.simulator.cluster.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterSimulatorTest {
     private static final int SEED_COUNT = 100;
+    private static final int HANDOVER_SEED_COUNT = 40;
 
     @Test
     void fixedSeedsKeepAllPromisesAndReachTheRareBranches() {
@@ -27,6 +29,16 @@ class ClusterSimulatorTest {
         assertThat(RequiredProbes.findMissedProbes(SEED_COUNT, CodeProbes.getCounts()))
                 .as("probes of required-probes.txt that no seed reached")
                 .isEmpty();
+    }
+
+    @Test
+    void handoversKeepTheOrderWithoutIdempotence() {
+        List<Result> results = LongStream.rangeClosed(1, HANDOVER_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.HANDOVERS, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
     }
 
     @Test

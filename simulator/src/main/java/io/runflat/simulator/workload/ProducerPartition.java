@@ -4,6 +4,7 @@ import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.check.BatchStream;
+import io.runflat.simulator.check.LeaderHistory;
 import io.runflat.simulator.check.ProducedBatch;
 import io.runflat.simulator.check.ProducerStateChecker;
 import io.runflat.simulator.check.WaitChecker;
@@ -34,6 +35,9 @@ final class ProducerPartition {
     private static final int MAX_ROUND_TRIP_MS = 25;
     private static final int LARGE_BATCH_ONE_IN = 400;
 
+    /** A stopping broker must answer for at least this long after its handover. */
+    private static final int MIN_LEADER_HINT_PERIOD_MS = 150;
+
     record Attempt(int partitionIndex, int brokerId, ProducedBatch batch, long sendTimeMs) {}
 
     private final ProducerClient producer;
@@ -44,6 +48,7 @@ final class ProducerPartition {
     private final int index;
     private final BatchStream stream;
     private final WaitChecker waitChecker;
+    private final LeaderHistory leaderHistory;
 
     /** In the order of creation. */
     private final List<ProducedBatch> unacknowledged = new ArrayList<>();
@@ -69,6 +74,7 @@ final class ProducerPartition {
         this.index = index;
         this.stream = producer.history.createStream(producer.metadata.getTopicName(), index, producer.toString());
         this.waitChecker = new WaitChecker(producer.cluster, stream);
+        this.leaderHistory = new LeaderHistory(producer.cluster, producer.metadata.getTopicName(), index);
     }
 
     boolean isFinished() {
@@ -155,7 +161,8 @@ final class ProducerPartition {
                     index,
                     result.currentLeader().leaderId(),
                     result.currentLeader().leaderEpoch());
-        } else if (getNowMs() - attempt.sendTimeMs() <= MAX_ROUND_TRIP_MS) {
+        } else if (getNowMs() - attempt.sendTimeMs() <= MAX_ROUND_TRIP_MS
+                && !leaderHistory.hasLedWithin(attempt.brokerId(), MIN_LEADER_HINT_PERIOD_MS)) {
             batch.markSentIntoClosingConnection();
         }
         boolean oldest = batch.equals(unacknowledged.getFirst());
