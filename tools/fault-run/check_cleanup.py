@@ -57,7 +57,9 @@ def check_retention(checker):
             partition, start_offset, retention_s = fields
             trimmed_partitions.add(partition)
             log = logs[partition]
-            if start_offset > len(log) or event_time - log[start_offset - 1].send_time < retention_s:
+            age_s = event_time - log[start_offset - 1].send_time if start_offset <= len(log) else 0
+            checker.counts["retention log starts within 10 s of the limit"] += age_s < retention_s + 10
+            if age_s < retention_s:
                 checker.report_violation("EARLY_DELETION", event_time, *fields, log[start_offset - 1 : start_offset])
     for partition in logs.keys() - trimmed_partitions:
         checker.report_violation("NO_DELETION", partition)

@@ -81,7 +81,8 @@ def run_record_deletion(recorder):
                 if future.result(10).offset != OFFSET_INVALID:
                     recorder.record_event("log-start", future.result().offset)
         except (KafkaException, TimeoutError):
-            continue
+            # The old client would keep its stale leader epoch.
+            admin = AdminClient(recorder.config)
 
 
 def poll_broker_list(recorder, address):

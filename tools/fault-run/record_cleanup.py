@@ -1,5 +1,6 @@
 """Clients of the topics from which brokers remove records by themselves: by time retention and by compaction."""
 
+import concurrent.futures
 import itertools
 import random
 import time
@@ -56,16 +57,19 @@ def write_retained_records(recorder):
 
 
 def poll_log_starts(recorder):
-    admin = AdminClient({**recorder.config, "socket.timeout.ms": 3000})
+    """Uses a new admin client for every few requests, because librdkafka's keeps a stale leader epoch after an error."""
     specs = {TopicPartition("retention", index): OffsetSpec.earliest() for index in range(len(TIMESTAMP_OFFSETS_S))}
-    while recorder.is_running():
+    for index in itertools.takewhile(lambda _: recorder.is_running(), itertools.count()):
+        if index % 4 == 0:
+            admin = AdminClient({**recorder.config, "socket.timeout.ms": 3000})
         time.sleep(0.3)
-        for partition, future in admin.list_offsets(specs, request_timeout=3).items():
-            try:
-                if (offset := future.result(10).offset) != OFFSET_INVALID:
-                    recorder.record_event("log-start", partition.partition, offset, RETENTION_S)
-            except (KafkaException, TimeoutError):
-                continue
+        futures = admin.list_offsets(specs, request_timeout=3)
+        concurrent.futures.wait(futures.values(), 5)
+        for partition, future in futures.items():
+            if future.done() and not future.exception() and future.result().offset != OFFSET_INVALID:
+                recorder.record_event("log-start", partition.partition, future.result().offset, RETENTION_S)
+            else:
+                recorder.record_event("log-start-error", partition.partition)
 
 
 def build_compacted_value(sequence):
