@@ -54,7 +54,7 @@ class ClusterCapacityTest {
 
     @Test
     void refusesMorePartitionsThanAllBrokersHold() {
-        assertThat(createTopic("huge", 100_000, 3).outcome().message()).contains("the brokers have room for");
+        assertThat(createTopic("huge", 100_000, 3).outcome().message()).contains("the brokers have capacity for");
         assertThat(cluster.getImage().topics()).isEmpty();
     }
 

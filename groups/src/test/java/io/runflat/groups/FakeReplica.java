@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** One broker's view of a {@link FakeLog}. The view changes only in {@link #copyLogState}, unless it is frozen. */
 final class FakeReplica extends InMemoryPartition {
-    /** While set, the replica learns nothing, and a former leader still believes that it leads. */
+    /** While set, the replica receives no updates, and a former leader keeps its role. */
     boolean frozen;
 
     private final FakeLog log;

@@ -26,7 +26,7 @@ public enum BrokerSetting {
     SLOW_BROKER_MIN_DELAY_MS(
             "slow.broker.min.delay.ms",
             TopicSetting.Type.LONG,
-            "By how much the broker's delay must exceed that of the others before it gives up its leaderships and ISR seats.");
+            "By how much the broker's delay must exceed that of the others before it is demoted.");
 
     public static final String ALL_DIRECTORIES = "*";
 

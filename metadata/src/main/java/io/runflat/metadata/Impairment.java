@@ -1,6 +1,9 @@
 package io.runflat.metadata;
 
-/** Why a running broker gives up its leaderships and ISR seats. The order of the constants is the stored format. */
+/**
+ * Why a running broker is demoted: it loses its leaderships and leaves the ISRs. The order of the constants is the
+ * stored format.
+ */
 public enum Impairment {
     /** Most of its peers see a much higher delay than the other links have. */
     SLOW_NETWORK,

@@ -165,7 +165,7 @@ public record PartitionInfo(
         return NO_BROKER;
     }
 
-    /** Returns the member of the slot of {@code brokerId} that the controller wants in the ISR. */
+    /** Returns the member of the slot of {@code brokerId} that should be in the ISR. */
     public int getPreferredMember(int brokerId) {
         int slot = getSlot(brokerId);
         Substitute temporary = findSlotSubstitute(slot, Substitute.Role.TEMPORARY);

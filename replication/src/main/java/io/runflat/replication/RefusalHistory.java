@@ -50,7 +50,8 @@ public final class RefusalHistory {
         while (!refusals.isEmpty() && refusals.firstEntry().getValue().isOlderThan(RETRY_TIMEOUT_MS, origin)) {
             refusals.pollFirstEntry();
         }
-        // Evicting a batch that is still retried would let none reach the required count, so the newest is left out.
+        // Evicting a batch that is still retried would let none reach the required attempt count, so a full history
+        // records no new batch.
         if (refusals.size() < MAX_REFUSAL_COUNT) {
             int attemptCount = attempts == null ? 1 : attempts.attemptCount + 1;
             long firstTimeMs = attempts == null ? origin.arrivalTimeMs() : attempts.firstTimeMs;

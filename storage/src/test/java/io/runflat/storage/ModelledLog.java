@@ -185,7 +185,7 @@ final class ModelledLog {
 
     private void appendBatch(PartitionLog log) {
         int sizeBytes = random.nextInt(40) == 0 ? random.nextInt(2_000, 40_000) : random.nextInt(61, 900);
-        // Stretches of compressible and of random batches alternate.
+        // Runs of compressible and of random batches alternate.
         sizeBytes |= (log.getEndOffset() / 64 + partitionIndex) % 2 == 0 ? TestBatch.COMPRESSIBLE_REMAINDER : 0;
         if (storage.getStore(partitionIndex).hasCapacity(sizeBytes)) {
             long producerId = random.nextLong(-1, PRODUCER_COUNT);

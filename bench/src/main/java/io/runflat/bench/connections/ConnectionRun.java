@@ -122,7 +122,10 @@ public final class ConnectionRun {
         }
     }
 
-    /** Open loop: the connections, and the producers of each, take turns, and latency counts from the due time. */
+    /**
+     * Open loop: the connections, and the producers of each, send in round-robin order, and latency counts from the due
+     * time.
+     */
     private void applyLoad(int round) {
         long recordCount = options.rate * options.duration.toSeconds();
         long startNs = System.nanoTime() + START_DELAY.toNanos();

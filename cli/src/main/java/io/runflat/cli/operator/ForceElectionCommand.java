@@ -167,7 +167,7 @@ final class ForceElectionCommand extends OperatorCommand {
 
     private boolean readConfirmation(List<Election> preview) throws IOException {
         printProgress(preview.stream().filter(Election::mayLoseRecords).count() + " of " + preview.size()
-                + " partitions may lose acknowledged records for good. Starting the unavailable brokers avoids that."
+                + " partitions may lose acknowledged records permanently. Starting the unavailable brokers avoids that."
                 + " Type yes to elect:");
         String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
         return answer != null && answer.strip().equals("yes");

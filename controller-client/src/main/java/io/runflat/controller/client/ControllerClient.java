@@ -31,7 +31,7 @@ public final class ControllerClient implements ControllerChannel {
     private static final long PING_INTERVAL_MS = 500;
     private static final int MAX_PENDING_CALLS = 10_000;
 
-    /** A call with a timeout above this may occupy the controller's loop for longer than a link tolerates silence. */
+    /** A call with a timeout above this may occupy the controller's loop for longer than the link's idle timeout. */
     private static final long MAX_SHORT_TIMEOUT_MS = 5_000;
 
     private final EventLoop loop;
@@ -106,7 +106,8 @@ public final class ControllerClient implements ControllerChannel {
         if (link != null && locator.getSelection() == null) {
             switchController();
         }
-        // A controller that answers no heartbeat either may be working on the call, so its silence is no link failure.
+        // If the controller answers no heartbeats either, the call may be occupying its loop, and the link has not
+        // failed.
         if (link != null && (locator.isActiveControllerResponsive() || !hasLongCallInFlight())) {
             pingAgeMs += ControllerLink.TICK_MS;
             if (pingAgeMs >= PING_INTERVAL_MS) {

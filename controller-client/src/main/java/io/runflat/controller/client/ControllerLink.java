@@ -83,7 +83,7 @@ final class ControllerLink {
         } else if (silenceMs >= (connected ? silenceTimeoutMs : MIN_SILENCE_TIMEOUT_MS)) {
             CodeProbes.recordHit("controller.link_timed_out");
             if (connected) {
-                // The round trip of a very slow network must eventually fit within the timeout.
+                // The round trip of a very slow network must fit within the timeout after enough attempts.
                 silenceTimeoutMs = Math.min(2 * silenceTimeoutMs, MAX_SILENCE_TIMEOUT_MS);
             }
             disconnect();

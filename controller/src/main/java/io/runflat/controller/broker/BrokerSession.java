@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What the active controller has heard from one incarnation of a broker. Not in the log. */
+/** What the active controller has received from one incarnation of a broker. Not in the log. */
 public final class BrokerSession {
     /** Halves the remembered gap in about 14 heartbeats. */
     private static final double PEAK_GAP_DECAY = 0.95;

@@ -17,7 +17,7 @@ import java.util.function.IntToLongFunction;
 
 /**
  * Hands leadership back to the preferred replicas, on request or in paced batches. A broker's batches start with one
- * partition and grow, because a restarted JVM interprets its produce and fetch code until that has run for a while.
+ * partition and grow, because a restarted JVM interprets its produce and fetch code until that is compiled.
  */
 public final class PreferredElections {
     private static final int MAX_BATCH_SIZE = 50;

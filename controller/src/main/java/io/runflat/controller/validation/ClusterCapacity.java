@@ -102,7 +102,7 @@ public final class ClusterCapacity {
         if (replicaCount > freeCount) {
             throw new RefusalException(
                     ControllerError.POLICY_VIOLATION,
-                    "Cannot add " + replicaCount + " replicas: the brokers have room for " + freeCount
+                    "Cannot add " + replicaCount + " replicas: the brokers have capacity for " + freeCount
                             + " more, at one replica per " + HEAP_BYTES_PER_REPLICA + " bytes of heap");
         }
     }

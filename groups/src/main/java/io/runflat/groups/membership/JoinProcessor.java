@@ -57,8 +57,9 @@ final class JoinProcessor {
     }
 
     /**
-     * Lets a new member wait out the initial delay without a request in flight. If the coordinator fell silent during a held
-     * join, the client would wait for its whole rebalance timeout, which is 5 minutes by default.
+     * Defers the join of a new member, so that it has no request in flight during the initial delay. If the coordinator
+     * fell silent during a held join, the client would wait for its whole rebalance timeout, which is 5 minutes by
+     * default.
      */
     private boolean deferJoin(JoinRequest request) {
         String memberId = request.member().memberId();

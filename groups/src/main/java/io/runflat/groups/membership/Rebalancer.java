@@ -171,7 +171,7 @@ final class Rebalancer {
         }
     }
 
-    /** Completes the join phase if nobody is missing, and reports an unused group. */
+    /** Completes the join phase if every member has joined, and reports an unused group. */
     void advanceState() {
         if (!pendingIds.isEmpty()) {
             return;

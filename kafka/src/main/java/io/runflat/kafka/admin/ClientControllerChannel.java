@@ -7,7 +7,7 @@ import io.runflat.controller.protocol.ControllerRequest;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
-/** Limits the controller requests that clients cause, so that they leave room for the broker's own. Thread-safe. */
+/** Limits the controller requests that clients cause, so that capacity remains for the broker's own. Thread-safe. */
 public final class ClientControllerChannel implements ControllerChannel {
     private static final int MAX_PENDING_COUNT = 1_000;
 

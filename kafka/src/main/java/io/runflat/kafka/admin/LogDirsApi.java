@@ -80,7 +80,7 @@ public final class LogDirsApi implements ApiFamily {
                     .sum();
             if (logCount > RequestContext.MAX_INLINE_ITEM_COUNT
                     && !context.tryReserveHeap(logCount * RequestContext.ITEM_HEAP_BYTES)) {
-                context.closeConnection("the heap for requests has no room to describe " + logCount + " logs");
+                context.closeConnection("the heap for requests is too full to describe " + logCount + " logs");
                 return;
             }
             reports.forEach(report -> addLogs(shard, report, filter));

@@ -83,7 +83,7 @@ public final class ReplicaAdminApis implements ApiFamily {
                 .mapToLong(topic -> topic.partitions().size())
                 .sum();
         if (allPartitions && !context.tryReserveHeap(partitionCount * RequestContext.ITEM_HEAP_BYTES)) {
-            context.closeConnection("the heap for requests has no room to elect " + partitionCount + " leaders");
+            context.closeConnection("the heap for requests is too full to elect " + partitionCount + " leaders");
             return;
         }
         Map<String, List<Integer>> selection = allPartitions ? selectAllPartitions(image) : new LinkedHashMap<>();

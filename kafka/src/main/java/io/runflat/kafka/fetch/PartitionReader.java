@@ -106,7 +106,10 @@ final class PartitionReader implements BatchSink {
         }
     }
 
-    /** Only the leader may reset or truncate a client's position, so every doubt sends the client there. */
+    /**
+     * Only the leader may reset or truncate a client's position, so a follower redirects the client whenever it cannot
+     * verify the position.
+     */
     private Result readAsFollower(
             FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
         long offset = partition.getReadOffset();

@@ -23,7 +23,10 @@ final class RequestDispatcher {
     private final ResponseQueue responses;
     private final MemoryWait heapWait = new MemoryWait();
 
-    /** A frame that waits for an earlier request or for heap. Only the frame is kept, since heap is what is scarce. */
+    /**
+     * A frame that waits for an earlier request or for heap. The decoded request is discarded meanwhile, because it
+     * uses heap.
+     */
     private @Nullable ByteBuf pendingFrame;
 
     private boolean pendingFrameIsLarge;
@@ -105,7 +108,10 @@ final class RequestDispatcher {
         }
     }
 
-    /** Each worker decodes one request at a time and only while the pool has room, which bounds the uncharged heap. */
+    /**
+     * Each worker decodes one request at a time and only while the pool is not exhausted, which bounds the uncharged
+     * heap.
+     */
     private void decodeOnWorker(ByteBuf frame, RequestClass requestClass) {
         MemoryBudget budget = limits.getBudget(requestClass.getHeapPool());
         if (budget.isExhausted()) {

@@ -41,7 +41,7 @@ final class ProduceOperation {
     private final short acks;
     private final ClientSoftware software;
 
-    /** Of the connection: when the latest request arrived of which a batch is committed. */
+    /** The arrival time of the connection's latest request that has a committed batch. */
     private final AtomicLong lastCommittedArrivalMs;
 
     private final int timeoutMs;
@@ -182,7 +182,7 @@ final class ProduceOperation {
         } else {
             request.closeConnection("Produce with acks=0 failed with " + error);
         }
-        // A refusal can retain this operation for as long as the connection is idle.
+        // The connection's RefusalHistory can keep a reference to this operation for as long as the connection is idle.
         response.responses().clear();
     }
 

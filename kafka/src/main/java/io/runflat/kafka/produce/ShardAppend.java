@@ -74,7 +74,7 @@ final class ShardAppend {
         return batches.isEmpty();
     }
 
-    /** Validates as much as an event loop can afford, and returns whether that was everything. */
+    /** Validates up to the byte limit of an event loop, and returns whether all batches are validated. */
     boolean tryValidateInline() {
         return batchBytes <= MAX_INLINE_BATCH_BYTES
                 && batches.size() <= SLICE_BATCH_COUNT

@@ -93,7 +93,7 @@ final class NodeProcess {
         return handle.pid();
     }
 
-    /** An orphan that nobody reaps stays a zombie; it has released its files once it has one thread left. */
+    /** An orphan that is not reaped stays a zombie; it has released its files once it has one thread left. */
     boolean isRunning() {
         if (child != null) {
             return child.isAlive();

@@ -35,7 +35,7 @@ public final class AdmissionRules {
     /** Outlasts a handover. */
     private static final long SHORT_WAIT_MS = Leader.DRAIN_TIMEOUT_MS + 2 * Ticker.INTERVAL_MS;
 
-    /** For waits that a rejection cannot replace. Below the clients' request timeouts. */
+    /** For a batch whose retry could be reordered, or would restart a search. Below the clients' request timeouts. */
     private static final long LONG_WAIT_MS = 20_000;
 
     /** Later in an epoch, a sequence gap is not caused by the election. */

@@ -52,7 +52,7 @@ final class AwaitedRetries {
         }
     }
 
-    /** Forgets the batches that may be truncated, because their leader epoch ended before their commit. */
+    /** Removes the batches that may be truncated, because their leader epoch ended before their commit. */
     void removeUncommitted(long committedOffset) {
         entries.removeIf(entry -> entry.baseOffset >= committedOffset);
     }

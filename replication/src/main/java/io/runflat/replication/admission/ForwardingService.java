@@ -15,7 +15,7 @@ import io.runflat.transport.ConnectionListener;
 
 /** Appends the batches of one peer's {@link BatchForwarder}. Owned by the shard's event loop. */
 public final class ForwardingService implements ConnectionListener {
-    /** Answers before the peer gives up the connection. */
+    /** Below the timeout after which the peer closes the connection. */
     private static final int APPEND_TIMEOUT_MS = BatchForwarder.TIMEOUT_MS * 2 / 3;
 
     private final Shard shard;

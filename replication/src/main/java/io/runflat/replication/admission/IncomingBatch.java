@@ -13,7 +13,7 @@ import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.admission.ForwardingService.ForwardedAppend;
 import org.jspecify.annotations.Nullable;
 
-/** One append, from its arrival to its result. Every result passes through it and into the connection's history. */
+/** One append, from its arrival to its result. It records every result in the connection's {@code RefusalHistory}. */
 final class IncomingBatch implements AppendCallback {
     final PartitionId partitionId;
     final BatchIdentity identity;

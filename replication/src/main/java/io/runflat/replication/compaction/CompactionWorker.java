@@ -6,7 +6,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 
-/** A broker's compaction thread. The shards take turns, so one key map exists at a time. Thread-safe. */
+/** A broker's compaction thread. It serves one shard at a time, so one key map exists at a time. Thread-safe. */
 public final class CompactionWorker {
     /** Totals since the process started. */
     public record Statistics(long passCount, long abortedPassCount, long readBytes, long writtenBytes) {}

@@ -209,8 +209,8 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     }
 
     /**
-     * Live streams take turns. Catch-up serves the smallest backlog first: with equal shares of a rate below the sum of
-     * the append rates, no stream would reach its log end and leave the rate to the others.
+     * Live streams are served round-robin. Catch-up serves the smallest backlog first: with equal shares of a rate
+     * below the sum of the append rates, no stream would reach its log end and leave the rate to the others.
      */
     private Stream takeNextStream() {
         if (kind == SessionKind.LIVE) {

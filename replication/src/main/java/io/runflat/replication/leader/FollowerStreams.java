@@ -130,7 +130,10 @@ final class FollowerStreams {
         return replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
     }
 
-    /** Returns whether every possible successor was still subscribed after {@code timeNanos}, and asks those that must say. */
+    /**
+     * Returns whether every possible successor was still subscribed after {@code timeNanos}, and sends a message to
+     * each that has not confirmed it.
+     */
     boolean requireFollowersAfter(long timeNanos) {
         boolean followed = true;
         for (ReplicaProgress follower : replicaSet.getReplicas()) {

@@ -131,8 +131,8 @@ final class IsrPolicy {
 
     /**
      * The report must be from the current partition epoch, on which the proposal is conditional. An older report could
-     * describe a log that was deleted when a reassignment removed the follower for a while. A throttled follower
-     * first moves to the live session, because the high watermark must not wait for a throttle.
+     * describe a log that was deleted when a reassignment removed the follower temporarily. A throttled follower first
+     * moves to the live session, because the high watermark must not wait for a throttle.
      */
     boolean hasCaughtUp(ReplicaProgress follower) {
         return follower.sessionKind != null

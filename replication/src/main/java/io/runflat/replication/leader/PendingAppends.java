@@ -47,7 +47,7 @@ final class PendingAppends {
         }
     }
 
-    /** Also fails the appends that a stall makes delay other partitions. */
+    /** During a stall, also fails the appends that delay their connection's other partitions. */
     void failExpired(long nowMs) {
         if (stall.isStalled()) {
             failMatching(append -> shouldFailEarly(append.callback()), PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);

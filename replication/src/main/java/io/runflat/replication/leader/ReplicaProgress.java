@@ -71,7 +71,7 @@ final class ReplicaProgress {
                         && candidate.streamId() > subscription.streamId());
     }
 
-    /** Forgets the earlier reports, since the follower may have restarted or lost its log. */
+    /** Discards the earlier reports, since the follower may have restarted or lost its log. */
     void restartFrom(Subscription newSubscription, long newAdmissionOffset) {
         if (subscription != null && subscription.brokerEpoch() != newSubscription.brokerEpoch()) {
             catchUpStartMs = NOT_CATCHING_UP;

@@ -174,7 +174,7 @@ final class RangeFetch {
 
     private void handleResponse(int peerId, RepairResponse response) {
         if (response.startOffset() > Math.max(nextOffset, log.getStartOffset())) {
-            // Retention or an explicit deletion has already given up the data below that offset.
+            // Retention or an explicit deletion has already deleted the data below that offset.
             CodeProbes.recordHit("replication.repair_below_peer_start");
             log.advanceStartOffset(Math.min(response.startOffset(), log.getCommittedOffset()), () -> {});
         }
@@ -274,7 +274,7 @@ final class RangeFetch {
 
     /**
      * After a metadata change, a peer that lacked the offsets may have copied them from one that was then released. A
-     * reader's offset may be inside a batch, so it leaves the decision to the backfill.
+     * fetch for a reader declares no loss, because its offset may be inside a batch; the backfill does.
      */
     private boolean isLossCertain() {
         return lackingBrokerIds.containsAll(replica.getInfo().replicas())

@@ -31,8 +31,8 @@ final class QuarantineRelease {
     }
 
     /**
-     * A damaged directory has a new ID, so an admission with it shows that a leader ran after the damage. The ISR alone does
-     * not: its members may have crashed with the same damage and not be fenced yet.
+     * A damaged directory has a new ID, so an admission with it shows that a leader was running after the damage. The
+     * ISR alone does not: its members may have crashed with the same damage and not be fenced yet.
      */
     private static boolean isReadmitted(PartitionInfo info, int brokerId, List<DirectoryId> directoryIds) {
         return info.isr().contains(brokerId) && directoryIds.contains(info.getDirectoryId(brokerId));

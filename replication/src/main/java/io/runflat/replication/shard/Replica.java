@@ -104,7 +104,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.notifyListeners();
     }
 
-    /** Ends the replica's role for good and leaves its log as it is. */
+    /** Ends the replica's role permanently and leaves its log as it is. */
     void close() {
         closed = true;
         stopRole();

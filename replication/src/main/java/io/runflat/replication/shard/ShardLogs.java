@@ -89,7 +89,10 @@ final class ShardLogs {
         }
     }
 
-    /** Deletes the copies in directories that were absent for a while, once the replica is in sync, complete and undamaged. */
+    /**
+     * Deletes the copies in directories that were temporarily absent, once the replica is in sync, complete and
+     * undamaged.
+     */
     void deleteObsoleteCopies(ReplicaState replica) {
         if (directories.size() == 1
                 || !replica.getInfo().isr().contains(shard.getBrokerId())
@@ -108,7 +111,7 @@ final class ShardLogs {
         }
     }
 
-    /** A directory that was absent for a while can hold an older copy, so the highest position wins. */
+    /** A directory that was temporarily absent can hold an older copy, so the highest position wins. */
     private Optional<DataDirectory> findDirectoryWithLog(PartitionId partitionId) {
         return directories.stream()
                 .filter(directory -> directory.getLogStore(shardIndex).findLog(partitionId) != null)

@@ -55,7 +55,7 @@ public final class ProducedBatch {
         attemptCount++;
     }
 
-    /** The broker closed the connection before it could have answered, so it had no say in the order of the retry. */
+    /** The broker closed the connection before it could have answered, so it cannot control the order of the retry. */
     public void markSentIntoClosingConnection() {
         sentIntoClosingConnection = true;
     }

@@ -155,7 +155,7 @@ public final class SimulatedBroker extends SimulatedMachine {
                 .toList();
     }
 
-    /** Returns whether anything excuses a failed read of committed data. */
+    /** Returns whether an injected fault permits a read of committed data to fail. */
     public boolean mayFailReads() {
         return shuttingDown || hasSeenIoError() || hasUnscrubbedDamage();
     }

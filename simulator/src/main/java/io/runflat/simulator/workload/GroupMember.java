@@ -235,7 +235,7 @@ final class GroupMember {
             default -> {
                 client.closeConnections();
                 coordinatorId = KafkaClient.NO_BROKER;
-                forgetMembership();
+                resetMembership();
             }
         }
     }
@@ -247,7 +247,7 @@ final class GroupMember {
         } else {
             request.setMemberId(memberId);
         }
-        forgetMembership();
+        resetMembership();
         sendRequest(
                 coordinatorId, request, LeaveGroupResponseData.class, response -> handleError(response.errorCode()));
     }
@@ -262,14 +262,14 @@ final class GroupMember {
             case NOT_COORDINATOR, COORDINATOR_NOT_AVAILABLE, REQUEST_TIMED_OUT -> coordinatorId = KafkaClient.NO_BROKER;
             case REBALANCE_IN_PROGRESS, ILLEGAL_GENERATION -> assigned = false;
             // A delayed JoinGroup of an earlier process can fence a static member, whose process then restarts.
-            case UNKNOWN_MEMBER_ID, FENCED_INSTANCE_ID -> forgetMembership();
+            case UNKNOWN_MEMBER_ID, FENCED_INSTANCE_ID -> resetMembership();
             default -> checkPromise(error.exception() instanceof RetriableException, "Groups: %s got %s", this, error);
         }
         CodeProbes.recordHit("client.group_" + error.name().toLowerCase(Locale.ROOT));
         return false;
     }
 
-    private void forgetMembership() {
+    private void resetMembership() {
         memberId = "";
         generation = NO_GENERATION;
         assigned = false;

@@ -19,7 +19,9 @@ final class BandwidthProbe {
     private static final String FILE_NAME = "probe";
     private static final double RATE_SMOOTHING_MS = 10_000;
 
-    /** A disk that stays slower gets another try eventually, since the load may have fallen. */
+    /**
+     * A disk that stays slower is admitted again once the required rate has decayed, since the load may have fallen.
+     */
     private static final double REQUIRED_RATE_HALF_LIFE_MS = 300_000;
 
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -99,7 +99,7 @@ final class HealthMonitor {
                 nowMs - lastTickMs, !degraded && stallMs < config.timing().tickMs());
         lastTickMs = nowMs;
         long backlogBytes = getBacklogBytes();
-        // Replay leaves a backlog too, which is excused until it has been written.
+        // Replay leaves a backlog too, which does not count until it has been written.
         recoveredBacklogBytes = Math.min(
                 recoveredBacklogBytes,
                 Math.max(0, backlogBytes - config.memory().getFlushTargetBytes()));
@@ -145,7 +145,7 @@ final class HealthMonitor {
                 / config.memory().getPinnedLimitBytes();
         double walFraction = services.walFiles().getLiveFraction();
         context.scheduler().setWritePressure(Math.max((pinnedFraction - 0.25) / 0.25, (walFraction - 0.5) / 0.3));
-        // Uncommitted data does not count: it may be waiting for the very catch-up that this would slow.
+        // Uncommitted data does not count: it may be waiting for a catch-up, which a lower budget would slow.
         if (degraded
                 || walFraction >= 0.8
                 || getBacklogBytes() > config.memory().getPinnedLimitBytes() / 5 * 2) {

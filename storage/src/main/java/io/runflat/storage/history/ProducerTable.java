@@ -101,8 +101,8 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     /**
-     * Forgets the batches at or above {@code offset}, in the rows from {@code firstRow} on. A decoded table needs this if it is ahead of its log, because the
-     * log may never receive those batches. It records the ones that do arrive.
+     * Removes the batches at or above {@code offset}, in the rows from {@code firstRow} on. A decoded table needs this
+     * if it is ahead of its log, because the log may never receive those batches. It records the ones that do arrive.
      */
     public void removeBatchesFrom(long offset, int firstRow) {
         truncateTo(offset);

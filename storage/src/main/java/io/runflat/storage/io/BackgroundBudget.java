@@ -96,7 +96,7 @@ public final class BackgroundBudget {
         controller.reduceLimit(Reason.WRITE_BACKLOG, clock.getMonotonicNanos());
     }
 
-    /** Returns whether slowing background work cannot relieve the volume any further. */
+    /** Returns whether background work runs at about its minimum rate. */
     synchronized boolean isAtMinimum() {
         return controller.isAtMinimum(clock.getMonotonicNanos());
     }
@@ -139,7 +139,8 @@ public final class BackgroundBudget {
                 virtualTime = queue.virtualTime;
                 queue.virtualTime += (double) request.cost() / queue.workClass.getWeight();
             }
-            // Work that did not wait for the deficit adds to it only up to a bound, so that the others resume soon.
+            // NEEDED_CATCH_UP is charged only up to a deficit of MAX_TIMER_NANOS, so that the other classes resume
+            // soon.
             if (timerLoop != null && waitNanos < MAX_TIMER_NANOS) {
                 bucket.consumeTokens((double) request.cost(), nowNanos);
                 controller.recordWork(request.cost(), nowNanos);

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * follow them. All other work has the {@link BackgroundBudget}. Thread-safe.
  *
  * <p>An operation costs its size, but at least {@link #OPERATION_COST}, so one rate covers both a bandwidth cap and an
- * IOPS cap. A series of slow commits that background work does not explain lengthens the commit interval for a while.
+ * IOPS cap. A series of slow commits that background work does not explain lengthens the commit interval temporarily.
  */
 public final class IoScheduler {
     /** 250 MiB/s divided by 3,000 IOPS, the caps of a common cloud volume. */

@@ -124,7 +124,7 @@ final class ColdLogReader {
                 .forEach(cache::removeWindow);
     }
 
-    private void forgetWindow(Window window) {
+    private void removeWindow(Window window) {
         windowsByBaseOffset.remove(window.chunk.getBaseOffset());
     }
 
@@ -140,7 +140,7 @@ final class ColdLogReader {
             if (replaced != null) {
                 cache.removeWindow(replaced);
             }
-            Window window = new Window(this::forgetWindow, chunk, endPosition, chargedPosition);
+            Window window = new Window(this::removeWindow, chunk, endPosition, chargedPosition);
             cache.addWindow(window);
             windowsByBaseOffset.put(chunk.getBaseOffset(), window);
         }

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Shares a directory's memory for producer rows among its topics. A topic may hold as many rows as remain free. One topic
- * therefore gets at most half of the capacity, and always leaves room for the others. Thread-safe.
+ * Shares a directory's memory for producer rows among its topics. A topic may hold as many rows as remain free. One
+ * topic therefore gets at most half of the capacity, and some always remains for the others. Thread-safe.
  */
 public final class ProducerQuota {
     /** Sets the number of rows that a topic may hold even when none is free. */

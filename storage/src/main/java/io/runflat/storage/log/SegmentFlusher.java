@@ -51,7 +51,7 @@ final class SegmentFlusher {
     }
 
     /** Flushes the logs with at least the mean backlog, which frees the most memory per write. */
-    void relieveMemory(Stream<JournaledLog> logs) {
+    void flushLargestLogs(Stream<JournaledLog> logs) {
         MemoryBudget budget = shard.memory.getBudget();
         long flushableBytes = shard.memory.getFlushableBytes();
         boolean exceedsTarget = flushableBytes > config.memory().getFlushTargetBytes() / budget.getShardCount()

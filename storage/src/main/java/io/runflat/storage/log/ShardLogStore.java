@@ -236,7 +236,7 @@ public final class ShardLogStore implements LogStore {
         memory.evictExcess();
         coldCache.expireWindows(shard.getTickTimeMs());
         delayProbe.setAppending(submitter.hasAppendedWithin(RECENT_APPEND_NANOS));
-        flusher.relieveMemory(logs.values().stream().map(log -> log.core));
+        flusher.flushLargestLogs(logs.values().stream().map(log -> log.core));
         scrubber.runTick();
         damagePublisher.persistChanges();
         if (shard.getTickTimeMs() - lastRetentionMs >= config.timing().retentionCheckMs()) {

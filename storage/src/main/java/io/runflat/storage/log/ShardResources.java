@@ -50,8 +50,8 @@ final class ShardResources {
     }
 
     /**
-     * For a WAL that waits for a checkpoint, which waits for space. A crash then leaves these segments missing, but they
-     * hold only data that is then deleted again.
+     * Frees space when the WAL waits for a checkpoint that a full disk blocks. A crash then leaves these segments
+     * missing, but they hold only data that is then deleted again.
      */
     void deleteSegmentsBeforeDurable() {
         if (!pendingDeletions.isEmpty()) {

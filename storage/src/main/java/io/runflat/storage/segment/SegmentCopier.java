@@ -48,7 +48,7 @@ public final class SegmentCopier {
         }
     }
 
-    /** On a full disk it gives up, since a retry would block the flushes behind it. A later tick starts again. */
+    /** On a full disk it aborts, since a retry would block the flushes behind it. A later tick starts again. */
     private void submitStep(Segment segment, IndexEntry start) {
         context.background().submitPacedTask(() -> {
             try {

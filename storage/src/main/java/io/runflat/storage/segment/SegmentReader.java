@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs queries on the read loops. Callers first get their cost from the background budget. A file is open only during a query. Thread-safe. */
+/**
+ * Runs queries on the read loops. Callers first charge a query's cost to the background budget. A file is open only
+ * during a query. Thread-safe.
+ */
 public final class SegmentReader {
     private final DirectoryContext context;
     private final MemoryBudget budget;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * record content can pass for a header.
  *
  * @param syncedSequence all frames up to this one were durable before this frame was written
- * @param isCompressed whether the payload is the size of the entries and a zstd block. The magic number tells
+ * @param isCompressed whether the payload is the size of the entries and a zstd block. Stored in the magic number
  * @param payloadBytes the stored size, which the payload checksum covers
  * @param continuationBytes the leading uncompressed bytes that belong to an entry from an earlier frame
  */

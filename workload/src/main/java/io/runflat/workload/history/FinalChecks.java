@@ -58,7 +58,7 @@ public final class FinalChecks {
     /**
      * Checks order and uniqueness per producer, and returns the number of legal duplicates.
      *
-     * <p>Without idempotence a record may be stored twice, and a request that the client gave up on may be appended
+     * <p>Without idempotence a record may be stored twice, and a request that timed out on the client may be appended
      * after later ones, so order is required only among the acknowledged copies.
      */
     public long checkSequences(int partition) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * count from the start of that period.
  *
  * @param sendDelay until the generator called {@code send}
- * @param generatorLimits reasons to believe that the generator, not the cluster, limited the run
+ * @param generatorLimits evidence that the generator, not the cluster, limited the run
  */
 public record Measurements(
         Latency endToEnd,
