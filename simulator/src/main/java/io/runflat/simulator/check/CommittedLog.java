@@ -22,6 +22,7 @@ public final class CommittedLog {
     private final LongSupplier expirationTimeMs;
     private long endOffset;
     private long permittedStartOffset;
+    private long highestStartOffset;
 
     /** Retention may delete the batches that were created up to {@code expirationTimeMs}. */
     CommittedLog(PartitionId partitionId, LongSupplier expirationTimeMs) {
@@ -73,6 +74,16 @@ public final class CommittedLog {
     long getEndOffsetBeforeEpoch(int leaderEpoch) {
         Map.Entry<Integer, Long> entry = endOffsetsByEpoch.lowerEntry(leaderEpoch);
         return entry == null ? 0 : entry.getValue();
+    }
+
+    /** Called with the log start offset of each replica. */
+    void recordStartOffset(long offset) {
+        highestStartOffset = Math.max(highestStartOffset, offset);
+    }
+
+    /** Returns whether some replica has deleted the record at {@code offset}. */
+    boolean isDeleted(long offset) {
+        return offset < highestStartOffset;
     }
 
     void raiseEndOffset(long offset) {

@@ -143,8 +143,15 @@ public final class ReplicaChecker {
             }
             LogPositionChecker.checkReplica(broker, partition.getId());
             checkOffsets();
+            checkPromise(
+                    partition.findLostRange(partition.getLogStartOffset()) == null,
+                    "P1: %s has declared %s of %s lost",
+                    broker,
+                    partition.findLostRange(partition.getLogStartOffset()),
+                    partition.getId());
             checkNoSuccessorExists();
             log.raiseEndOffset(partition.getHighWatermark());
+            log.recordStartOffset(partition.getLogStartOffset());
             checkElectionPremises(partition.getId());
             readOffset = Math.max(Math.max(readOffset, partition.getLogStartOffset()), findAbsentEndOffset());
             for (long previous = -1; readOffset > previous && readOffset < partition.getHighWatermark(); ) {

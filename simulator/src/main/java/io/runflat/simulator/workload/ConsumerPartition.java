@@ -1,5 +1,11 @@
 package io.runflat.simulator.workload;
 
+import io.runflat.metadata.PartitionInfo;
+
+import io.runflat.replication.Partition;
+
+import java.util.Objects;
+
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
@@ -36,6 +42,7 @@ final class ConsumerPartition {
     private int lastFetchedEpoch = NO_EPOCH;
     private int preferredReplicaId = KafkaClient.NO_BROKER;
     private long committedOffsetAtFetch;
+    private long minHighWatermark;
     private long retryTimeMs;
     private boolean outOfRange;
     private boolean inFlight;
@@ -85,9 +92,10 @@ final class ConsumerPartition {
         return preferredReplicaId == KafkaClient.NO_BROKER ? brokerId : preferredReplicaId;
     }
 
-    FetchPartition startFetch(int maxBytes) {
+    FetchPartition startFetch(int brokerId, int maxBytes) {
         inFlight = true;
         committedOffsetAtFetch = getLog().getEndOffset();
+        minHighWatermark = findMinHighWatermark(brokerId);
         finalFetch = consumer.isFinishing();
         return new FetchPartition()
                 .setPartition(index)
@@ -132,6 +140,17 @@ final class ConsumerPartition {
         }
     }
 
+    /** A leader that has not learned of its successor serves fetches until its lease ends, with its own high watermark. */
+    private long findMinHighWatermark(int brokerId) {
+        Partition replica = consumer.cluster.getBroker(brokerId).findPartition(partitionId);
+        PartitionInfo committed = consumer.cluster.getCommittedImage().findPartition(partitionId);
+        boolean isReplacedLeader = replica != null
+                && committed != null
+                && replica.isMarkerCommitted()
+                && replica.getInfo().leaderEpoch() < committed.leaderEpoch();
+        return isReplacedLeader ? Objects.requireNonNull(replica).getHighWatermark() : committedOffsetAtFetch;
+    }
+
     private void readRecords(PartitionData result) {
         checkPromise(result.divergingEpoch().epoch() < 0, "P2: %s has diverged: %s", this, result.divergingEpoch());
         // A follower learns the high watermark late, and a partition without new records is not read again.
@@ -139,11 +158,11 @@ final class ConsumerPartition {
                 result.highWatermark() < 0
                         || consumer.hasRack()
                         || result.highWatermark() == offset
-                        || result.highWatermark() >= committedOffsetAtFetch,
+                        || result.highWatermark() >= minHighWatermark,
                 "P2: %s got high watermark %d after offset %d was committed",
                 this,
                 result.highWatermark(),
-                committedOffsetAtFetch);
+                minHighWatermark);
         ByteBuf batches = result.records() instanceof MemoryRecords records
                 ? Unpooled.wrappedBuffer(records.buffer())
                 : Unpooled.EMPTY_BUFFER;
