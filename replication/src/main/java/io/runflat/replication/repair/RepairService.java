@@ -1,5 +1,7 @@
 package io.runflat.replication.repair;
 
+import java.util.Set;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
@@ -44,11 +46,15 @@ public final class RepairService implements ConnectionListener {
     private final ShardContext shard;
     private final Connection connection;
     private final Function<PartitionId, @Nullable PartitionLog> logLookup;
+    private final Set<RepairService> openServices;
     private @Nullable PreparedResponse prepared;
     private boolean closed;
 
+    /** The service is an element of {@code openServices} until it is closed. */
     public RepairService(
-            ShardContext shard, Connection connection, Function<PartitionId, @Nullable PartitionLog> logLookup) {
+            ShardContext shard, Connection connection, Function<PartitionId, @Nullable PartitionLog> logLookup, Set<RepairService> openServices) {
+        this.openServices = openServices;
+        openServices.add(this);
         this.shard = shard;
         this.connection = connection;
         this.logLookup = logLookup;
@@ -104,7 +110,14 @@ public final class RepairService implements ConnectionListener {
 
     @Override
     public void onClosed(CloseCause cause) {
+        close();
+    }
+
+    /** Closes the connection and releases the data that was read ahead. */
+    public void close() {
         closed = true;
+        connection.close();
+        openServices.remove(this);
         discardResponse();
     }
 
@@ -145,7 +158,7 @@ public final class RepairService implements ConnectionListener {
             shard.getLeaderThrottle().chargeBytes(response.dataBytes);
         }
         connection.send(message);
-        if (response.nextRequest != null && !closed) {
+        if (response.nextRequest != null && !closed && !shard.areReadsStopped()) {
             CodeProbes.recordHit("replication.range_read_ahead");
             prepareResponse(response.nextRequest);
         }

@@ -1,5 +1,7 @@
 package io.runflat.replication.shard;
 
+import java.util.LinkedHashSet;
+
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -61,6 +63,7 @@ final class ReplicaShard implements Shard {
     /** Opens replicas and deletes logs. Each step follows the image of the time at which it runs. */
     private final SlicedWork pendingChanges;
 
+    private final Set<RepairService> repairServices = new LinkedHashSet<>();
     private final Set<PartitionId> pendingIds = new HashSet<>();
     private final List<Consumer<Partition>> replicaListeners = new ArrayList<>();
 
@@ -96,7 +99,7 @@ final class ReplicaShard implements Shard {
         transport.registerService(
                 RepairRequest.getServiceName(index),
                 loop,
-                connection -> new RepairService(context, connection, this::findLog));
+                connection -> new RepairService(context, connection, this::findLog, repairServices));
     }
 
     void startSampling(BackfillTracker tracker) {
@@ -115,6 +118,7 @@ final class ReplicaShard implements Shard {
     /** Thread-safe. */
     void stopReads() {
         context.stopReads();
+        getLoop().execute(() -> List.copyOf(repairServices).forEach(RepairService::close));
     }
 
     /** Thread-safe. */

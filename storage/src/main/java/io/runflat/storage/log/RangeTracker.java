@@ -75,6 +75,10 @@ final class RangeTracker implements LogRanges {
 
     @Override
     public long estimateBytes(long startOffset, long endOffset) {
+        if (log.isClosed()) {
+            // The memory of its tail may have been released.
+            return 0;
+        }
         LogTail tail = state.tail;
         long tailBytes = tail.measureBytes(
                 Math.max(startOffset, tail.getFlushedOffset()), Math.min(endOffset, tail.getEndOffset()));
