@@ -11,6 +11,7 @@ import io.runflat.storage.AbsentRange;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.WriteTimes;
 import java.io.IOException;
@@ -42,7 +43,7 @@ class BackfillTest {
             broker.getLog().setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 50_000, Long.MAX_VALUE));
         }
         cluster.commitValues(LongStream.range(KEPT_COUNT, RECORD_COUNT).toArray());
-        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1);
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1, 0);
         cluster.scheduler.runForMs(10_000);
         third.crash();
     }
@@ -67,6 +68,17 @@ class BackfillTest {
                 .as("WAL frames")
                 .isLessThan(3L * copies.size());
         assertThirdHasAllRecords();
+    }
+
+    @Test
+    void closedLogHasNoBacklogToMeasure() {
+        cluster.commitValues(1, 2, 3);
+        PartitionLog log = first.getLog();
+        long endOffset = log.getEndOffset();
+
+        cluster.scheduler.runUntilComplete(first.directory.close());
+
+        assertThat(log.getRanges().estimateBytes(endOffset - 2, endOffset - 1)).isZero();
     }
 
     @Test

@@ -201,6 +201,24 @@ class LogReconciliationTest {
     }
 
     @Test
+    void deletionWaitsUntilTheIsrHasMadeTheLogEndDurable() {
+        cluster.commitValues(1, 2);
+        List<PartitionError> results = new ArrayList<>();
+        first.execute(() -> first.getPartition().advanceLogStartOffset(1, 5_000, results::add));
+        cluster.waitUntil(() -> results.size() == 1);
+        third.setDiskStalled(true);
+        cluster.commitValues(3);
+
+        first.execute(() -> first.getPartition().advanceLogStartOffset(1, 5_000, results::add));
+        cluster.scheduler.runForMs(100);
+        assertThat(results).containsExactly(PartitionError.NONE);
+
+        third.setDiskStalled(false);
+        cluster.waitUntil(() -> results.size() == 2);
+        assertThat(results).containsOnly(PartitionError.NONE);
+    }
+
+    @Test
     void logStartDoesNotPassHighWatermark() {
         cluster.commitValues(1);
         cluster.isolate(1);

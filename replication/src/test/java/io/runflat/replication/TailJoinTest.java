@@ -11,6 +11,7 @@ import io.runflat.metadata.Substitute.Role;
 import io.runflat.replication.TestBroker.AppendResult;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.OffsetRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,26 @@ class TailJoinTest {
         assertThat(listAbsentRanges(fourth)).containsExactly(new OffsetRange(0, RECORD_COUNT));
         assertThat(fourth.getPartition().getLogStartOffset()).isZero();
         assertThat(fourth.getPartition().countMissingOffsets()).isEqualTo(RECORD_COUNT);
+    }
+
+    @Test
+    void skipAndLogStartBecomeDurableTogether() {
+        List<PartitionError> results = new ArrayList<>();
+        first.execute(() -> first.getPartition().advanceLogStartOffset(KEPT_COUNT - 1, 5_000, results::add));
+        cluster.waitUntil(() -> results.contains(PartitionError.NONE));
+        assignSubstitute(Role.PERMANENT);
+        third.start();
+        cluster.sendImage();
+
+        cluster.waitUntil(() -> third.getPartition() != null && third.getLog().getEndOffset() > KEPT_COUNT);
+        cluster.isolate(3);
+        cluster.waitUntil(() -> third.getLog().getDurableOffset() == RECORD_COUNT);
+        third.crash();
+        third.start();
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+
+        assertThat(listAbsentRanges(third)).containsExactly(new OffsetRange(KEPT_COUNT, RECORD_COUNT));
+        assertThat(third.getLog().getStartOffset()).isEqualTo(KEPT_COUNT - 1);
     }
 
     @Test

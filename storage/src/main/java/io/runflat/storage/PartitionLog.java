@@ -119,14 +119,14 @@ public interface PartitionLog {
 
     /**
      * Continues from {@code snapshot.start()} and keeps all data, which becomes committed. The offsets in between are
-     * absent. This log must be a prefix of the snapshot's source. The start offset rises only to the snapshot's first epoch
-     * marker, below which the source has deleted everything. The durable position advances once the skip is durable.
+     * absent. This log must be a prefix of the snapshot's source. The durable position advances once the skip is durable.
      *
      * @param absentBytes the estimated size of the skipped batches
+     * @param startOffset the source's start offset, which this log adopts in the same WAL entry unless its own is higher
      * @throws io.runflat.common.MalformedDataException if the snapshot is invalid, does not start after the end of this
      *     log, or contradicts its last epoch; the log is then unchanged
      */
-    void skipTo(LogSnapshot snapshot, long absentBytes);
+    void skipTo(LogSnapshot snapshot, long absentBytes, long startOffset);
 
     /**
      * Continues after {@code lost}, which starts at {@link #getEndOffset}, and commits up to its end. Needs no capacity.

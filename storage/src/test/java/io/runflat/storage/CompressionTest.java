@@ -110,7 +110,7 @@ final class CompressionTest {
 
     private PartitionLog createTarget() {
         PartitionLog target = storage.createLog(1);
-        target.skipTo(storage.findLog(0).createCommittedSnapshot(), 0);
+        target.skipTo(storage.findLog(0).createCommittedSnapshot(), 0, 0);
         return target;
     }
 

@@ -36,7 +36,7 @@ final class LogRangesTest {
 
     @Test
     void skipKeepsTheOldBatchesAndTheStartOffset() {
-        target.skipTo(source.createCommittedSnapshot(), 5_000);
+        target.skipTo(source.createCommittedSnapshot(), 5_000, 0);
         assertThat(target.getDurableOffset()).isEqualTo(10);
         List<TestBatch> later = storage.appendCommittedBatches(target, 50, BATCH_SIZE);
         storage.restartAfterPowerLoss();
@@ -56,7 +56,7 @@ final class LogRangesTest {
     void skipRejectsALogThatHasDiverged() {
         storage.appendCommittedBatches(target, 100, BATCH_SIZE);
 
-        assertThatThrownBy(() -> target.skipTo(source.createCommittedSnapshot(), 0))
+        assertThatThrownBy(() -> target.skipTo(source.createCommittedSnapshot(), 0, 0))
                 .isInstanceOf(MalformedDataException.class);
         assertThat(target.getEndPosition()).isEqualTo(new LogPosition(1, 110));
     }
@@ -64,7 +64,7 @@ final class LogRangesTest {
     @Test
     void skipAdoptsTheDeletionOfEpochsThatTheSourceHasDropped() {
         source.advanceStartOffset(250, () -> {});
-        target.skipTo(source.createCommittedSnapshot(), 0);
+        target.skipTo(source.createCommittedSnapshot(), 0, 0);
 
         assertThat(target.getStartOffset()).isEqualTo(100);
         assertThat(target.createSnapshot().start()).isEqualTo(new LogPosition(2, 100));
@@ -72,7 +72,7 @@ final class LogRangesTest {
 
     @Test
     void replacementCountsAsContiguousOnlyOnceItIsDurable() {
-        target.skipTo(source.createCommittedSnapshot(), 0);
+        target.skipTo(source.createCommittedSnapshot(), 0, 0);
         storage.waitUntilDurable(target);
         storage.walLoop.setStalled(true);
         RangeWriter writer = target.getRanges().createWriter(10, 300, WorkClass.BACKFILL);
@@ -89,7 +89,7 @@ final class LogRangesTest {
 
     @Test
     void retentionStopsAtAnAbsentRange() {
-        target.skipTo(source.createCommittedSnapshot(), 0);
+        target.skipTo(source.createCommittedSnapshot(), 0, 0);
         storage.appendCommittedBatches(target, 100, BATCH_SIZE);
         target.setConfig(new LogConfig(1, 0, 1 << 20, Long.MAX_VALUE));
         storage.scheduler.runForMs(10_000);

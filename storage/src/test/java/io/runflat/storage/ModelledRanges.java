@@ -54,7 +54,8 @@ final class ModelledRanges {
         log.skipTo(
                 log.receiveSnapshotPiece(
                         new SnapshotPiece(result.getEndPosition(), true, true, own.formatVersion(), own.history())),
-                1_000);
+                1_000,
+                0);
         return result;
     }
 

@@ -150,10 +150,10 @@ public final class Follower {
     }
 
     /** The leader has checked that this log is a prefix of its own. The data stays, since it may be one of only k copies. */
-    void onSkip(LogSnapshot snapshot, long absentBytes) {
+    void onSkip(LogSnapshot snapshot, long absentBytes, long startOffset) {
         CodeProbes.recordHit("replication.tail_join");
         LOG.debug("Replica {} skips from {} to {}", replica, log.getEndPosition(), snapshot.start());
-        log.skipTo(snapshot, absentBytes);
+        log.skipTo(snapshot, absentBytes, startOffset);
         replica.notifyListeners();
         onAbsentRange.run();
     }

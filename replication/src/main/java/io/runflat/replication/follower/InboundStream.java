@@ -32,6 +32,9 @@ final class InboundStream {
     /** The size of the range that the next snapshot skips. */
     private long skippedBytes = NO_SKIP;
 
+    /** The log start that comes with that snapshot. */
+    private long skipStartOffset;
+
     InboundStream(LeaderSession session, Follower follower, ReplicaState replica, Subscription subscription) {
         this.session = session;
         this.follower = follower;
@@ -76,9 +79,10 @@ final class InboundStream {
         follower.onData(this, epoch, highWatermark, batches, index, length);
     }
 
-    void onSkip(long absentBytes) {
+    void onSkip(long absentBytes, long startOffset) {
         checkFormat(absentBytes >= 0, "Skip has a negative absentBytes: absentBytes=%s", absentBytes);
         skippedBytes = absentBytes;
+        skipStartOffset = startOffset;
     }
 
     void onSnapshot(LogSnapshot snapshot) {
@@ -90,7 +94,7 @@ final class InboundStream {
         if (skippedBytes == NO_SKIP) {
             follower.onSnapshot(snapshot);
         } else {
-            follower.onSkip(snapshot, skippedBytes);
+            follower.onSkip(snapshot, skippedBytes, skipStartOffset);
             skippedBytes = NO_SKIP;
         }
     }

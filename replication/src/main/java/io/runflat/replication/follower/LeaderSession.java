@@ -197,10 +197,10 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     }
 
     @Override
-    public void onSkip(long streamId, long absentBytes) {
+    public void onSkip(long streamId, long absentBytes, long startOffset) {
         InboundStream stream = streams.get(streamId);
         if (stream != null) {
-            stream.onSkip(absentBytes);
+            stream.onSkip(absentBytes, startOffset);
         }
     }
 

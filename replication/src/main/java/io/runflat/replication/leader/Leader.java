@@ -164,7 +164,7 @@ public final class Leader implements OutboundStream.Listener {
             return;
         }
         isrPolicy.requireStartOffset(offset);
-        pendingLogStarts.addRequest(offset, shard.getTimeMs() + timeoutMs, callback);
+        pendingLogStarts.addRequest(offset, log.getEndOffset(), shard.getTimeMs() + timeoutMs, callback);
         log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
         streams.scheduleSend(0);
         tickTask.activate();

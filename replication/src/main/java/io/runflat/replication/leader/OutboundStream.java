@@ -184,12 +184,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         if (!writeSnapshotIfNeeded(message)) {
             return;
         }
-        ReadStatus status = writeLog(message);
-        if (sentStartOffset < log.getStartOffset() && log.getStartOffset() <= sentOffset) {
-            sentStartOffset = log.getStartOffset();
-            LeaderMessages.writeLogStart(message, id, sentStartOffset);
-        }
-        continueStream(status);
+        continueStream(writeLog(message));
     }
 
     /** Returns false, after ending the stream, if the follower's log is not a prefix of this one. */
@@ -221,7 +216,8 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
                 && TailJoinPolicy.shouldSkip(replica, follower, sentOffset)) {
             skipping = true;
             snapshotSender = new SnapshotSender(log.createCommittedSnapshot());
-            LeaderMessages.writeSkip(message, id, log.getRanges().estimateBytes(sentOffset, log.getCommittedOffset()));
+            long absentBytes = log.getRanges().estimateBytes(sentOffset, log.getCommittedOffset());
+            LeaderMessages.writeSkip(message, id, absentBytes, log.getStartOffset());
         }
         if (snapshotSender == null) {
             return true;
@@ -249,7 +245,11 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         return writeSnapshotIfNeeded(message);
     }
 
-    /** Writes one data entry for each epoch that it reaches, until a chunk is full or a read must wait. */
+    /**
+     * Writes one data entry for each epoch that it reaches, until a chunk is full or a read must wait. The log start
+     * precedes every batch and marker above it: a follower that lacked it could win a recovery election with a higher
+     * position, and would serve deleted records.
+     */
     private ReadStatus writeLog(ByteBuf message) {
         int chunkEndIndex = message.writerIndex() + MAX_CHUNK_BYTES;
         while (true) {
@@ -257,9 +257,13 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
                     ? null
                     : log.getEpochHistory().findNextMarker(sentEpoch);
             long epochEndOffset = nextMarker == null ? log.getEndOffset() : nextMarker.offset();
-            ReadStatus status = sentEpoch == LogPosition.NO_EPOCH
-                    ? ReadStatus.OK
-                    : writeData(message, epochEndOffset, chunkEndIndex);
+            ReadStatus status = ReadStatus.OK;
+            if (sentEpoch != LogPosition.NO_EPOCH && sentStartOffset < log.getStartOffset()) {
+                status = writeUpToLogStart(message, epochEndOffset, chunkEndIndex);
+            }
+            if (sentEpoch != LogPosition.NO_EPOCH && sentStartOffset >= log.getStartOffset()) {
+                status = writeData(message, epochEndOffset, chunkEndIndex - message.writerIndex());
+            }
             if (nextMarker == null || sentOffset < epochEndOffset) {
                 return status;
             }
@@ -267,7 +271,25 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         }
     }
 
-    private ReadStatus writeData(ByteBuf message, long endOffset, int chunkEndIndex) {
+    /** The start offset may be inside a batch. The follower accepts it only after a data entry has committed that batch. */
+    private ReadStatus writeUpToLogStart(ByteBuf message, long endOffset, int chunkEndIndex) {
+        ReadStatus status;
+        long previousOffset;
+        do {
+            previousOffset = sentOffset;
+            status = writeData(message, endOffset, sentOffset < log.getStartOffset() ? 1 : 0);
+        } while (previousOffset < sentOffset
+                && sentOffset < log.getStartOffset()
+                && message.writerIndex() < chunkEndIndex);
+        if (log.getStartOffset() <= sentOffset) {
+            sentStartOffset = log.getStartOffset();
+            LeaderMessages.writeLogStart(message, id, sentStartOffset);
+        }
+        return status;
+    }
+
+    /** Writes at least one batch if {@code maxBytes} is positive. */
+    private ReadStatus writeData(ByteBuf message, long endOffset, int maxBytes) {
         sentHighWatermark = log.getCommittedOffset();
         int batchesIndex = LeaderMessages.startData(message, id, sentEpoch, sentHighWatermark);
         ReadStatus status = ReadStatus.OK;
@@ -275,9 +297,9 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
             // Compacted batches would give the follower a wrong producer history and no compaction state, so it must
             // skip.
             status = ReadStatus.FAILED;
-        } else if (sentOffset < endOffset && batchesIndex < chunkEndIndex) {
+        } else if (sentOffset < endOffset && maxBytes > 0) {
             currentMessage = message;
-            status = log.read(sentOffset, endOffset, chunkEndIndex - batchesIndex, true, this);
+            status = log.read(sentOffset, endOffset, maxBytes, true, this);
             currentMessage = null;
             if (status == ReadStatus.LOST) {
                 // The follower refuses reads of these offsets too, but can replicate all that follows.

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 
 /** Requests that wait until a new log start offset is durable on every ISR member. */
 final class PendingLogStarts {
-    private record Request(long startOffset, long deadlineMs, Consumer<PartitionError> callback) {}
+    private record Request(long startOffset, long endOffset, long deadlineMs, Consumer<PartitionError> callback) {}
 
     private final List<Request> requests = new ArrayList<>();
 
@@ -16,12 +16,15 @@ final class PendingLogStarts {
         return requests.isEmpty();
     }
 
-    void addRequest(long startOffset, long deadlineMs, Consumer<PartitionError> callback) {
-        requests.add(new Request(startOffset, deadlineMs, callback));
+    /** {@code endOffset} is the log end at the time of the request. */
+    void addRequest(long startOffset, long endOffset, long deadlineMs, Consumer<PartitionError> callback) {
+        requests.add(new Request(startOffset, endOffset, deadlineMs, callback));
     }
 
     void completeDurable(ReplicaSet replicaSet) {
-        completeMatching(request -> replicaSet.isStartOffsetDurable(request.startOffset()), PartitionError.NONE);
+        completeMatching(
+                request -> replicaSet.isStartOffsetDurable(request.startOffset(), request.endOffset()),
+                PartitionError.NONE);
     }
 
     void failExpired(long nowMs) {

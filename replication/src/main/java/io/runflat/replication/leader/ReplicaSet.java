@@ -92,11 +92,14 @@ final class ReplicaSet {
                 .count();
     }
 
-    /** Returns whether neither an election nor a recovery election can lower the log start below {@code offset}. */
-    boolean isStartOffsetDurable(long offset) {
+    /**
+     * Returns whether neither an election nor a recovery election can lower the log start below {@code offset}. A follower
+     * outside the ISR may have received the log up to {@code endOffset} without that start, and must not have a higher position.
+     */
+    boolean isStartOffsetDurable(long offset, long endOffset) {
         int copyCount = 0;
         for (ReplicaProgress replica : replicas) {
-            if (replica.isRequired() && replica.durableStartOffset < offset) {
+            if (replica.isRequired() && (replica.durableStartOffset < offset || replica.durableOffset < endOffset)) {
                 return false;
             }
             copyCount += replica.inIsr ? 1 : 0;

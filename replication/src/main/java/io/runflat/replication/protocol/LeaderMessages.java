@@ -31,9 +31,9 @@ public final class LeaderMessages {
 
         /**
          * Since version 2. The next snapshot is at the high watermark: the follower keeps its data, and the offsets up to the
-         * snapshot become an absent range of about {@code absentBytes}.
+         * snapshot become an absent range of about {@code absentBytes}. The leader's log starts at {@code startOffset}.
          */
-        void onSkip(long streamId, long absentBytes);
+        void onSkip(long streamId, long absentBytes, long startOffset);
 
         void onLogStart(long streamId, long startOffset);
 
@@ -79,8 +79,8 @@ public final class LeaderMessages {
         message.writeInt(piece.history().length).writeBytes(piece.history());
     }
 
-    public static void writeSkip(ByteBuf message, long streamId, long absentBytes) {
-        Fields.writeEntryHeader(message, SKIP, streamId).writeLong(absentBytes);
+    public static void writeSkip(ByteBuf message, long streamId, long absentBytes, long startOffset) {
+        Fields.writeEntryHeader(message, SKIP, streamId).writeLong(absentBytes).writeLong(startOffset);
     }
 
     public static void writeLogStart(ByteBuf message, long streamId, long startOffset) {
@@ -114,7 +114,7 @@ public final class LeaderMessages {
                             streamId,
                             readPiece(message, message.readBoolean(), message.readBoolean(), FormatVersion.CURRENT));
                 }
-                case SKIP -> handler.onSkip(streamId, Fields.readLong(message));
+                case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
                 case PURGE_OFFSET -> handler.onPurgeOffset(streamId, Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));

@@ -1,7 +1,5 @@
 package io.runflat.replication.repair;
 
-import java.util.Set;
-
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
@@ -16,6 +14,7 @@ import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,10 @@ public final class RepairService implements ConnectionListener {
 
     /** The service is an element of {@code openServices} until it is closed. */
     public RepairService(
-            ShardContext shard, Connection connection, Function<PartitionId, @Nullable PartitionLog> logLookup, Set<RepairService> openServices) {
+            ShardContext shard,
+            Connection connection,
+            Function<PartitionId, @Nullable PartitionLog> logLookup,
+            Set<RepairService> openServices) {
         this.openServices = openServices;
         openServices.add(this);
         this.shard = shard;

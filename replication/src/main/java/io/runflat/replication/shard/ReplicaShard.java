@@ -1,7 +1,5 @@
 package io.runflat.replication.shard;
 
-import java.util.LinkedHashSet;
-
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -37,6 +35,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

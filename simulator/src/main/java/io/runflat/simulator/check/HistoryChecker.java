@@ -136,8 +136,10 @@ public final class HistoryChecker {
     public void checkSequenceErrorIsJustified(ProducedBatch batch, Errors error) {
         // A leader recognizes a retry that is older than the remembered batches only by its stored original.
         boolean isOriginalDeleted = countLaterAttempts(batch) >= REMEMBERED_BATCH_COUNT
-                && batch.commits.stream().anyMatch(commit -> getLog(commit.partitionId()).isDeleted(commit.offset()));
-        checkPromise(batch.stream.maySkipSequences() || isOriginalDeleted, "P3: %s is in sequence but got %s", batch, error);
+                && batch.commits.stream()
+                        .anyMatch(commit -> getLog(commit.partitionId()).isDeleted(commit.offset()));
+        checkPromise(
+                batch.stream.maySkipSequences() || isOriginalDeleted, "P3: %s is in sequence but got %s", batch, error);
     }
 
     private long countLaterAttempts(ProducedBatch batch) {

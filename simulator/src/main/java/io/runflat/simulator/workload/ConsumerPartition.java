@@ -1,22 +1,19 @@
 package io.runflat.simulator.workload;
 
-import io.runflat.metadata.PartitionInfo;
-
-import io.runflat.replication.Partition;
-
-import java.util.Objects;
-
 import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.Partition;
 import io.runflat.simulator.check.CommittedLog;
 import io.runflat.simulator.check.WaitChecker;
 import io.runflat.simulator.client.KafkaClient;
 import io.runflat.simulator.client.TopicMetadata;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;

@@ -123,7 +123,7 @@ public final class LogReplayer {
                 }
                 log.resetTo(start);
             }
-            case SKIP -> log.skipTo(LogState.decodePosition(payload), payload.readLong());
+            case SKIP -> log.skipTo(LogState.decodePosition(payload), payload.readLong(), payload.readLong());
             case LOST_RANGE -> log.appendLostRange(LostRange.readFrom(payload), nowMs);
             case REPLACE -> log.replaceRange(Replacement.decodeReplacement(log.partitionId, payload, formatVersion));
             case INTEGRITY -> log.restoreIntegrity(payload, formatVersion);

@@ -129,7 +129,7 @@ public final class LogState {
     }
 
     /** Continues from {@code start} with the received history, and keeps the data. Returns the unused segments. */
-    List<Segment> skipTo(LogPosition start, long absentBytes) {
+    List<Segment> skipTo(LogPosition start, long absentBytes, long sourceStartOffset) {
         LogPosition end = new LogPosition(epochs.getEndEpoch(), tail.getEndOffset());
         checkFormat(
                 start.offset() > end.offset() && start.epoch() >= Math.max(0, end.epoch()) && absentBytes >= 0,
@@ -137,6 +137,11 @@ public final class LogState {
                 start,
                 end,
                 absentBytes);
+        checkFormat(
+                sourceStartOffset <= start.offset(),
+                "Skip has a start offset above its target: startOffset=%s, target=%s",
+                sourceStartOffset,
+                start);
         int lastEpoch = epochs.findEpochOfOffset(end.offset() - 1);
         int sourceEpoch = getReceivedHistory().findEpochOfOffset(end.offset() - 1);
         checkFormat(
@@ -148,7 +153,7 @@ public final class LogState {
         appendHole(start.offset(), absentBytes, Long.MAX_VALUE);
         long firstMarkerOffset = Objects.requireNonNull(epochs.findNextMarker(LogPosition.NO_EPOCH))
                 .offset();
-        advanceStartOffset(firstMarkerOffset, firstMarkerOffset);
+        advanceStartOffset(Math.max(sourceStartOffset, firstMarkerOffset), firstMarkerOffset);
         return removeSegmentsBelowStart();
     }
 

@@ -229,16 +229,17 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void skipTo(LogSnapshot snapshot, long absentBytes) {
+    public void skipTo(LogSnapshot snapshot, long absentBytes, long startOffset) {
         if (core.isClosed()) {
             return;
         }
         receiveSnapshot(snapshot);
         core.recordRemovalOfDamage();
-        List<Segment> removed = state.skipTo(snapshot.start(), absentBytes);
+        List<Segment> removed = state.skipTo(snapshot.start(), absentBytes, startOffset);
         CodeProbes.recordHit("storage.skip");
         journal.logMutation(
-                EntryHeader.Type.SKIP, LogState.encodePosition(snapshot.start()).writeLong(absentBytes));
+                EntryHeader.Type.SKIP,
+                LogState.encodePosition(snapshot.start()).writeLong(absentBytes).writeLong(startOffset));
         shard.deleteSegmentsWhenDurable(removed);
     }
 
