@@ -62,3 +62,33 @@ same, and the same seed on the same build recovers in 5 s.
 The test restarted the follower and then waited for its removal, but the leader often proposed that during the restart. It failed
 with 260 of 300 scheduler seeds. It now waits first, has the same assertions, and passes with all 300. Its author checked that it
 still fails with the mutation `admission-durable`.
+
+## Fourth review, from commit fe0454a
+
+Covers every test, checker and tool of that commit that was changed or deleted since, apart from edits of imports and signatures.
+
+| Change | Verdict |
+|---|---|
+| `IoSchedulerTest.oneStallDoesNotLimitReads` was deleted with the read pacing | **Weakened, and it hid a regression.** In the model, one WAL stall of 2 s caused eight reductions of the background budget, from 1,000 to 42 MB/s, and the rate took 25 s to recover. `CongestionController` now reduces once per stall. `oneStallCausesOnlyOneReduction` requires 75% in the next second |
+| `DirectoryHealthTest` lost `hasSpareBandwidth` | **Weakened.** Nothing tested that an unhealthy directory slows background work. `degradedDirectoryLimitsBackgroundWork` does |
+| `CommitRuleTest` grants a lease before both followers fall silent | **Weakened.** The case without a lease has another error now, and had no bound on its time. A new test requires that error within the same 2 s |
+| The mutation `gap-same-connection` was deleted | **Weakened.** The rule moved to `ValidationQueue`, which has one history per connection, while `IdempotenceTest` supplies its own histories. The mutation is back, with a test in `ProduceTest` |
+| `ModuleOrderTest` exempts `LocalFileSystem` | **Weakened.** It needs `Thread.sleep`, but was also allowed sockets. It is now exempt only from the rule on threads. The exemptions of the controller benchmark and `BenchCommand` follow code that moved from `cli` |
+| `TopicConfigTest` | **Weakened.** `remote.storage.enable=true` is still rejected, and its row is back. Compaction and the codecs are now supported |
+| The simulator's acknowledgment in a recreated topic | **Weakened.** Old Produce versions name no topic ID. If two topics of that name could hold the batch, nothing was checked. The batch must now be on two disks in that case too |
+| The simulator permits one commit per numbering, and without idempotence one per attempt | As strict: its clients now retry and renumber as the stock ones do. A sequence error still fails the run unless the client restarted its sequence or the topic was recreated |
+| `ReplicaChecker` does not read backfilled ranges | As strict: `ConvergenceChecker` reads every replica from its start, and `CopyChecker` is new |
+| The other tests of `ColdReadPacer`, `CatchUpPacer` and the read pacing | Their subjects are gone. `BackgroundBudgetTest` has the slow start, the idle case, the minimum rate, the baseline and the unknown cap, whose first case keeps the limit of 1% paused and raises the used share from 70% to 80%. `LaggingReaderTest` is unchanged. The rate at a loop delay has wider bounds, 0.6 to 1.9 times the target instead of 0.75 to 1.25, because the new controller probes |
+| `ScrubTest` checks its class in the budget instead of its yielding | As strict together with `waitingClassesShareTheLimitByWeight`, which bounds the share to 5%. The padding test went with the repair in place |
+| `ScrubTest` repairs in several steps after a power loss | The same final assertions. One corruption can hide more, because a compressed block has no batch boundaries to search for |
+| `BrokerRecoveryIT` looks for the log line of the repair instead of the repaired byte | As strict: a repair writes a new file, and the line follows its commit. `CorruptionIT` reads from the repaired replica alone |
+| `DirectoryImage` and `SharedFileTest` no longer expect a `.repair` file | Those are no longer written. `RepairedVersion1Test` reads them |
+| `QuorumReplicationTest` gets its stale term from a restart | As strict: the refusal of a large entry is gone, and a new test commits one |
+| `RepairTest` expects a sequence error for the retry of a lost batch | As strict: one exact result, and the earlier success acknowledged records that no replica had |
+| `DistributionIT` no longer checks the sample files | Stricter: `SecurityPageIT` starts nodes from them and allows no warning. It needs kcat, which CI requires |
+| Random payloads in `TestBroker` and five integration tests | Only the set-up changed: they need files of a certain size. `ModelledLog` alternates both kinds |
+| `RetentionClockTest` drops the expiry of a copy by its timestamp | That rule deleted records early. `BackfillTest` checks that a copy keeps its write time |
+| `ReassignmentIT` disables demotion; `ProducerExpirationIT` retains no expired row | Both keep the behavior that they test. The new defaults have their own tests |
+| The fault run passes `retries=0` | As strict: that was the default of `--non-idempotent` |
+| The fault run's 3-record producer skips sends above a backlog of 2,000 | A lighter load, with the same checks. See [the experiment](librdkafka-backlog.md): that client cannot catch up on Kafka either |
+| The models | The checks of fe0454a keep their invariants. The new rules are behind definitions, apart from the tail join in two models, which only adds states |
