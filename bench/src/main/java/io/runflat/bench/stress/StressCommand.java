@@ -40,6 +40,10 @@ public final class StressCommand extends ConsoleCommand {
             return 0;
         }
         Units.checkRange("--scale", options.scalePercent, 1, 1_000);
+        // The loads run on virtual threads. With all cores they would delay the checked client inside this process.
+        System.setProperty(
+                "jdk.virtualThreadScheduler.parallelism",
+                String.valueOf(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));
         List<String> names = loadNames.isEmpty()
                 ? Arrays.stream(StressLoad.values()).map(StressLoad::getName).toList()
                 : loadNames;

@@ -118,7 +118,7 @@ final class FetchOperation {
             }
             if (shardIndex != currentIndex || !reader.readPartitions(this)) {
                 int count = remainingCount - i;
-                reader.getFlow().execute(() -> continuePass(shardIndex, shardIndex, count));
+                reader.getPassFlow().execute(() -> continuePass(shardIndex, shardIndex, count));
                 return;
             }
         }

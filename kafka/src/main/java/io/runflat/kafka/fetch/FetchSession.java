@@ -61,7 +61,11 @@ final class FetchSession {
         this.memory = memory;
         this.rackRouter = new RackRouter(listenerName);
         this.readers = shards.getShards().stream()
-                .map(shard -> new ShardReader(shard, workers.createShardFlow(shard.getIndex()), parkedOperation))
+                .map(shard -> new ShardReader(
+                        shard,
+                        workers.createShardFlow(shard.getIndex()),
+                        workers.createBackgroundFlow(shard.getIndex()),
+                        parkedOperation))
                 .toList();
     }
 

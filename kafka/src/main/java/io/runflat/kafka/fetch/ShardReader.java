@@ -26,6 +26,7 @@ final class ShardReader {
 
     private final Shard shard;
     private final Executor flow;
+    private final Executor backgroundFlow;
     private final AtomicReference<@Nullable FetchOperation> parkedOperation;
     private final Set<Subscription> attachedSubscriptions = new LinkedHashSet<>();
     private final ArrayDeque<Subscription> readyQueue = new ArrayDeque<>();
@@ -41,14 +42,20 @@ final class ShardReader {
     // when reading began.
     private int appliedCount;
     private int unreadCount;
+    private int newPartitionCount;
     private final List<Subscription> skipped = new ArrayList<>();
 
     private long readyTimeNanos = NOT_NOTIFIED;
     private boolean closed;
 
-    ShardReader(Shard shard, Executor flow, AtomicReference<@Nullable FetchOperation> parkedOperation) {
+    ShardReader(
+            Shard shard,
+            Executor flow,
+            Executor backgroundFlow,
+            AtomicReference<@Nullable FetchOperation> parkedOperation) {
         this.shard = shard;
         this.flow = flow;
+        this.backgroundFlow = backgroundFlow;
         this.parkedOperation = parkedOperation;
     }
 
@@ -57,8 +64,17 @@ final class ShardReader {
         return flow;
     }
 
+    /**
+     * Like {@link #getFlow}, but a pass that subscribes to many partitions gets only a share of the loop, since clients whose
+     * sessions are not cached repeat it with every request. Called by the session's owner.
+     */
+    Executor getPassFlow() {
+        return newPartitionCount > SLICE_PARTITION_COUNT ? backgroundFlow : flow;
+    }
+
     /** Called by the session's owner. */
     void submitPartition(FetchSessionPartition partition) {
+        newPartitionCount += partition.getSubscription() == null ? 1 : 0;
         submittedPartitions.add(partition);
     }
 
@@ -110,6 +126,7 @@ final class ShardReader {
         }
         skipped.clear();
         unreadCount = 0;
+        newPartitionCount = 0;
         ready = !readyQueue.isEmpty();
         return true;
     }

@@ -3,6 +3,8 @@ package io.runflat.kafka.offset;
 import io.runflat.common.EventLoop;
 import io.runflat.kafka.network.MemoryBudget;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -10,7 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Admits the timestamp lookups of one shard. Each holds a copy of a batch until a worker has searched it, so few run at
- * once, and connections take turns. Owned by the shard's event loop.
+ * once. Half of the turns go round robin, and half to the connection with the fewest lookups left. Small requests therefore pass,
+ * and under overload some large ones complete instead of all timing out. Owned by the shard's event loop.
  */
 final class LookupQueue {
     private static final int MAX_ACTIVE_COUNT = 4;
@@ -26,9 +29,8 @@ final class LookupQueue {
     private final SequencedMap<Object, ArrayDeque<Lookup>> lookupsByConnection = new LinkedHashMap<>();
 
     private int activeCount;
-    private int startCount;
     private boolean startScheduled;
-    private boolean servesNewest;
+    private boolean servesShortest;
 
     LookupQueue(EventLoop loop, MemoryBudget memory) {
         this.loop = loop;
@@ -37,19 +39,9 @@ final class LookupQueue {
 
     /** {@code maxBatchBytes} is charged while the lookup is active. */
     void addLookup(Object connection, LeaderCall call, long maxBatchBytes, Consumer<Runnable> action) {
-        ArrayDeque<Lookup> lookups = lookupsByConnection.get(connection);
-        if (lookups == null) {
-            lookups = new ArrayDeque<>();
-            // Every second turn goes to a connection that had nothing waiting, so a single lookup does not wait a
-            // round.
-            if (servesNewest) {
-                lookupsByConnection.putFirst(connection, lookups);
-                servesNewest = false;
-            } else {
-                lookupsByConnection.putLast(connection, lookups);
-            }
-        }
-        lookups.add(new Lookup(call, maxBatchBytes, action));
+        lookupsByConnection
+                .computeIfAbsent(connection, _ -> new ArrayDeque<>())
+                .add(new Lookup(call, maxBatchBytes, action));
         scheduleStart(0);
     }
 
@@ -70,21 +62,26 @@ final class LookupQueue {
 
     private void startLookup() {
         startScheduled = false;
-        Map.Entry<Object, ArrayDeque<Lookup>> turn = lookupsByConnection.firstEntry();
-        if (turn == null) {
+        if (lookupsByConnection.isEmpty()) {
             return;
         }
+        Map.Entry<Object, ArrayDeque<Lookup>> turn = servesShortest
+                ? Collections.min(
+                        lookupsByConnection.entrySet(),
+                        Comparator.comparingInt(entry -> entry.getValue().size()))
+                : lookupsByConnection.firstEntry();
         Lookup lookup = turn.getValue().element();
         if (!memory.tryAddBytes(lookup.maxBatchBytes())) {
             scheduleStart(MEMORY_RETRY_MS);
             return;
         }
         turn.getValue().remove();
-        lookupsByConnection.pollFirstEntry();
-        if (!turn.getValue().isEmpty()) {
+        if (turn.getValue().isEmpty()) {
+            lookupsByConnection.remove(turn.getKey());
+        } else {
             lookupsByConnection.putLast(turn.getKey(), turn.getValue());
         }
-        servesNewest = ++startCount % 2 == 0 || servesNewest;
+        servesShortest = !servesShortest;
         activeCount++;
         lookup.action().accept(() -> {
             activeCount--;

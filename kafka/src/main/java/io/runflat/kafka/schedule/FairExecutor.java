@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Flows run in the order of their deadlines. A deadline is the time of queuing plus the length of two rounds in which
  * every waiting flow costs as much as this flow's previous task. So a flow of cheap tasks passes any number of expensive
- * flows, and an expensive flow still runs once its deadline is the earliest.
+ * flows, and an expensive flow still runs once its deadline is the earliest. The length also grows while a flow's queue does
+ * not drain, so a flow that is never idle yields to those that are, however cheap its tasks.
  */
 public final class FairExecutor {
     /** After this long, a loop polls its sockets and runs its other tasks. */
@@ -25,6 +26,11 @@ public final class FairExecutor {
     private static final double BURST_NANOS = 5e6;
 
     private static final long MAX_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Tasks below this cost count as equal, so that none of them waits for many rounds of cheaper ones. */
+    private static final long MIN_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+    private static final int MAX_BACKLOG_FACTOR = 16;
 
     private final Clock clock;
     private final int maxBusyPercent;
@@ -59,7 +65,8 @@ public final class FairExecutor {
     }
 
     private void enqueueFlow(Flow flow, long nowNanos) {
-        flow.deadlineNanos = nowNanos + 2 * flow.costNanos * (waitingFlows.size() + 1);
+        long roundNanos = Math.max(MIN_COST_NANOS, flow.costNanos) * (waitingFlows.size() + 1);
+        flow.deadlineNanos = nowNanos + 2 * flow.backlogFactor * roundNanos;
         flow.sequence = nextSequence++;
         waitingFlows.add(flow);
     }
@@ -69,6 +76,9 @@ public final class FairExecutor {
         private final ArrayDeque<Runnable> tasks = new ArrayDeque<>(1);
 
         private long costNanos = initialCostNanos;
+        /** One more than the tasks that have run since the queue was last empty. */
+        private int backlogFactor = 1;
+
         private long deadlineNanos;
         private long sequence;
 
@@ -153,6 +163,7 @@ public final class FairExecutor {
                 // A single slow task, such as one that a garbage collection interrupted, at most doubles the estimate.
                 flow.costNanos = Math.min(chargedNanos, 2 * flow.costNanos + 1_000);
                 flow.tasks.remove();
+                flow.backlogFactor = flow.tasks.isEmpty() ? 1 : Math.min(MAX_BACKLOG_FACTOR, flow.backlogFactor + 1);
                 if (!flow.tasks.isEmpty()) {
                     enqueueFlow(flow, nowNanos);
                 }

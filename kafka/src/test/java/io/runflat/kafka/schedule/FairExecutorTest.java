@@ -36,8 +36,9 @@ class FairExecutorTest {
     @Test
     void cheapFlowPassesManyExpensiveOnesWhichShareTheRestEqually() {
         FairExecutor executor = new FairExecutor(List.of(loop), 100, COST_NANOS);
-        List<AtomicInteger> runCounts =
-                Stream.generate(() -> startExpensiveFlow(executor)).limit(200).toList();
+        List<AtomicInteger> runCounts = Stream.generate(() -> startBackloggedFlow(executor, COST_NANOS))
+                .limit(200)
+                .toList();
         Executor cheapFlow = executor.createFlow();
         cheapFlow.execute(() -> {});
         loop.runForMs(1_000);
@@ -55,21 +56,39 @@ class FairExecutorTest {
     }
 
     @Test
+    void flowThatWasIdlePassesBackloggedFlowsOfCheaperTasks() {
+        FairExecutor executor = new FairExecutor(List.of(loop), 100, COST_NANOS / 5);
+        IntStream.range(0, 200).forEach(_ -> startBackloggedFlow(executor, COST_NANOS / 20));
+        Executor idleFlow = executor.createFlow();
+        loop.runForMs(1_000);
+
+        for (int index = 0; index < 100; index++) {
+            AtomicBoolean ran = new AtomicBoolean();
+            idleFlow.execute(() -> {
+                loop.nowNanos += COST_NANOS / 2;
+                ran.set(true);
+            });
+            loop.runForMs(2);
+            assertThat(ran).isTrue();
+        }
+    }
+
+    @Test
     void usesOnlyItsShareOfTheLoop() {
-        AtomicInteger runCount = startExpensiveFlow(new FairExecutor(List.of(loop), 25, COST_NANOS));
+        AtomicInteger runCount = startBackloggedFlow(new FairExecutor(List.of(loop), 25, COST_NANOS), COST_NANOS);
 
         loop.runForMs(1_000);
 
         assertThat(runCount.get()).isBetween(250, 260);
     }
 
-    private AtomicInteger startExpensiveFlow(FairExecutor executor) {
+    private AtomicInteger startBackloggedFlow(FairExecutor executor, long costNanos) {
         Executor flow = executor.createFlow();
         AtomicInteger runCount = new AtomicInteger();
         flow.execute(new Runnable() {
             @Override
             public void run() {
-                loop.nowNanos += COST_NANOS;
+                loop.nowNanos += costNanos;
                 runCount.incrementAndGet();
                 flow.execute(this);
             }

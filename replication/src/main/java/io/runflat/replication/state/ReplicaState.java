@@ -21,8 +21,9 @@ public final class ReplicaState {
     private TopicInfo topic;
     private PartitionInfo info;
     private long leaderHighWatermark;
-    /** Replaced on change, since a listener may add or remove listeners. */
-    private List<Runnable> listeners = List.of();
+    private List<Runnable> listeners = new ArrayList<>(0);
+    /** While the listeners run, a change replaces the list, since a listener may add or remove listeners. */
+    private boolean listenersRunning;
 
     private boolean notificationScheduled;
 
@@ -115,13 +116,19 @@ public final class ReplicaState {
     }
 
     public void addListener(Runnable listener) {
-        listeners = new ArrayList<>(listeners);
-        listeners.add(listener);
+        getMutableListeners().add(listener);
     }
 
     public void removeListener(Runnable listener) {
-        listeners = new ArrayList<>(listeners);
-        listeners.remove(listener);
+        getMutableListeners().remove(listener);
+    }
+
+    private List<Runnable> getMutableListeners() {
+        if (listenersRunning) {
+            listeners = new ArrayList<>(listeners);
+            listenersRunning = false;
+        }
+        return listeners;
     }
 
     /** Runs the listeners once, after the current event. */
@@ -136,12 +143,14 @@ public final class ReplicaState {
     void runListeners() {
         notificationScheduled = false;
         List<Runnable> snapshot = listeners;
+        listenersRunning = true;
         for (int i = 0; i < snapshot.size(); i++) {
             Runnable listener = snapshot.get(i);
             if (listeners == snapshot || listeners.contains(listener)) {
                 listener.run();
             }
         }
+        listenersRunning = false;
     }
 
     @Override
