@@ -154,6 +154,10 @@ public final class ClusterSimulator {
 
     private void runPhases() {
         cluster.startStoppedMachines();
+        if (cluster.getConfig().scenario().hasSingleFaults()) {
+            // A topic that is created before all brokers are up may refuse writes, which reorders retries.
+            waitForProgress("start-up", convergence::findMetadataProblems);
+        }
         clients.forEach(SimulatedClient::scheduleNextStep);
         waitForProgress("start-up", convergence::findMetadataProblems);
         faults.startFaults();

@@ -19,12 +19,12 @@ final class OrderChecker {
 
     /**
      * Idempotent producers always keep their order. Others keep it among the batches that they sent once and on the same
-     * connection, and, if {@code retriesKeepOrder}, among all that were not sent into a closing connection.
+     * connection, and, if {@code retriesKeepOrder}, among all except those of {@link ProducedBatch#permitOvertaking}.
      */
     static void checkOrder(List<ProducedBatch> batches, boolean retriesKeepOrder) {
         Map<Scope, Position> previousPositions = new HashMap<>();
         for (ProducedBatch batch : batches) {
-            boolean totalOrder = batch.stream.isIdempotent() || (retriesKeepOrder && !batch.sentIntoClosingConnection);
+            boolean totalOrder = batch.stream.isIdempotent() || (retriesKeepOrder && !batch.mayBeOvertaken);
             if (!totalOrder && batch.attemptCount > 1) {
                 continue;
             }

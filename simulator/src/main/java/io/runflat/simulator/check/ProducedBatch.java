@@ -29,7 +29,7 @@ public final class ProducedBatch {
     long lastConnectionId;
     int attemptCount;
 
-    boolean sentIntoClosingConnection;
+    boolean mayBeOvertaken;
 
     /** The attempts whose error says that they were not appended. */
     int refusalCount;
@@ -55,9 +55,9 @@ public final class ProducedBatch {
         attemptCount++;
     }
 
-    /** The broker closed the connection before it could have answered, so it cannot control the order of the retry. */
-    public void markSentIntoClosingConnection() {
-        sentIntoClosingConnection = true;
+    /** No broker could influence the order of the retry: the connection was closing, or the client had left for another leader. */
+    public void permitOvertaking() {
+        mayBeOvertaken = true;
     }
 
     public int getAttemptCount() {

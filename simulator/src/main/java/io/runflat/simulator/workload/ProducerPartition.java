@@ -131,6 +131,10 @@ final class ProducerPartition {
             stream.startEpoch(producer.getProducerId(), producer.getProducerEpoch());
             unacknowledged.stream().filter(ProducedBatch::isEncoded).forEach(stream::encodeBatch);
         }
+        if (leaderChanged && retryMode == RetryMode.IN_ORDER) {
+            // librdkafka does not wait for the responses of the former leader, so later batches can pass those in flight.
+            unacknowledged.stream().filter(other -> !queue.contains(other)).forEach(ProducedBatch::permitOvertaking);
+        }
         ProducedBatch batch = queue.remove(leaderChanged && drawRequeueRace() ? 1 : 0);
         boolean oldest = batch.equals(unacknowledged.getFirst());
         if (!batch.isEncoded()) {
@@ -163,7 +167,7 @@ final class ProducerPartition {
                     result.currentLeader().leaderEpoch());
         } else if (getNowMs() - attempt.sendTimeMs() <= MAX_ROUND_TRIP_MS
                 && !leaderHistory.hasLedWithin(attempt.brokerId(), MIN_LEADER_HINT_PERIOD_MS)) {
-            batch.markSentIntoClosingConnection();
+            batch.permitOvertaking();
         }
         boolean oldest = batch.equals(unacknowledged.getFirst());
         if (policy == ClientPolicy.FRANZ_GO && !oldest) {
