@@ -67,6 +67,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
 
     boolean controllerAvailable = true;
     boolean leaseHeld = true;
+    boolean isolated;
 
     private final List<FakeShard> shards =
             IntStream.range(0, 3).mapToObj(FakeShard::new).toList();
@@ -182,6 +183,11 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     @Override
     public List<? extends Shard> getShards() {
         return shards;
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return isolated;
     }
 
     @Override

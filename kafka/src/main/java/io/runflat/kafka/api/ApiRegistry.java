@@ -77,6 +77,11 @@ public final class ApiRegistry {
         checkState(apis.putIfAbsent(key, api) == null, "API registered twice: key=%s", key);
     }
 
+    /** See {@link io.runflat.replication.Shards#isIsolated}. */
+    public boolean isBrokerIsolated() {
+        return isIsolated.getAsBoolean();
+    }
+
     public @Nullable Api findApi(short apiKey) {
         return ApiKeys.hasId(apiKey) ? apis.get(ApiKeys.forId(apiKey)) : null;
     }

@@ -1,5 +1,6 @@
 package io.runflat.kafka.metadata;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -27,11 +28,20 @@ public final class ApiVersionsApi implements ApiFamily {
                 5,
                 ApiVersionsRequestData.class,
                 AccessRule.allowBeforeAuthentication(),
-                (request, context) -> {
-                    ClientSoftware.recordName(
-                            ((InFlightRequest) context).getConnection().getChannel(), request.clientSoftwareName());
-                    context.sendResponse(createResponse(request, registry));
-                });
+                (request, context) -> handleRequest(request, (InFlightRequest) context, registry));
+    }
+
+    private void handleRequest(ApiVersionsRequestData request, InFlightRequest context, ApiRegistry registry) {
+        ClientSoftware.recordName(context.getConnection().getChannel(), request.clientSoftwareName());
+        if (registry.isBrokerIsolated()
+                && ClientSoftware.getSoftware(context.getConnection().getChannel())
+                        .prefersOpenConnection()) {
+            CodeProbes.recordHit("kafka.connection_refused_while_isolated");
+            context.closeConnection(
+                    "this broker is cut off from the controllers, so the client must ask another one for metadata");
+        } else {
+            context.sendResponse(createResponse(request, registry));
+        }
     }
 
     private ApiVersionsResponseData createResponse(ApiVersionsRequestData request, ApiRegistry registry) {

@@ -42,6 +42,14 @@ public enum ClientSoftware {
         return this != OTHER;
     }
 
+    /**
+     * Returns whether the client asks for metadata on an open connection if it has one. If it reconnects to a former leader
+     * for each retry, it may never ask another broker.
+     */
+    public boolean prefersOpenConnection() {
+        return this == JAVA || this == LIBRDKAFKA;
+    }
+
     private static ClientSoftware classifyName(String softwareName) {
         return switch (softwareName) {
             case "apache-kafka-java" -> JAVA;

@@ -132,7 +132,8 @@ final class ProducerPartition {
             unacknowledged.stream().filter(ProducedBatch::isEncoded).forEach(stream::encodeBatch);
         }
         if (leaderChanged && retryMode == RetryMode.IN_ORDER) {
-            // librdkafka does not wait for the responses of the former leader, so later batches can pass those in flight.
+            // librdkafka does not wait for the responses of the former leader, so later batches can pass those in
+            // flight.
             unacknowledged.stream().filter(other -> !queue.contains(other)).forEach(ProducedBatch::permitOvertaking);
         }
         ProducedBatch batch = queue.remove(leaderChanged && drawRequeueRace() ? 1 : 0);
