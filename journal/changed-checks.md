@@ -80,13 +80,13 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | `ReplicaChecker` does not read backfilled ranges | As strict: `ConvergenceChecker` reads every replica from its start, and `CopyChecker` is new |
 | The other tests of `ColdReadPacer`, `CatchUpPacer` and the read pacing | Their subjects are gone. `BackgroundBudgetTest` has the slow start, the idle case, the minimum rate, the baseline and the unknown cap, whose first case keeps the limit of 1% paused and raises the used share from 70% to 80%. `LaggingReaderTest` is unchanged. The rate at a loop delay has wider bounds, 0.6 to 1.9 times the target instead of 0.75 to 1.25, because the new controller probes |
 | `ScrubTest` checks its class in the budget instead of its yielding | As strict together with `waitingClassesShareTheLimitByWeight`, which bounds the share to 5%. The padding test went with the repair in place |
-| `ScrubTest` repairs in several steps after a power loss | The same final assertions. One corruption can hide more, because a compressed block has no batch boundaries to search for |
+| `ScrubTest` repairs in several steps after a power loss | The same final assertions. Without the index, a scan cannot pass the corrupt bytes, which a repair no longer overwrites |
 | `BrokerRecoveryIT` looks for the log line of the repair instead of the repaired byte | As strict: a repair writes a new file, and the line follows its commit. `CorruptionIT` reads from the repaired replica alone |
 | `DirectoryImage` and `SharedFileTest` no longer expect a `.repair` file | Those are no longer written. `RepairedVersion1Test` reads them |
 | `QuorumReplicationTest` gets its stale term from a restart | As strict: the refusal of a large entry is gone, and a new test commits one |
 | `RepairTest` expects a sequence error for the retry of a lost batch | As strict: one exact result, and the earlier success acknowledged records that no replica had |
 | `DistributionIT` no longer checks the sample files | Stricter: `SecurityPageIT` starts nodes from them and allows no warning. It needs kcat, which CI requires |
-| Random payloads in `TestBroker` and five integration tests | Only the set-up changed: they need files of a certain size. `ModelledLog` alternates both kinds |
+| Random payloads in `TestBroker` and four integration tests | Only the set-up changed: they need files of a certain size. `ModelledLog` alternates both kinds |
 | `RetentionClockTest` drops the expiry of a copy by its timestamp | That rule deleted records early. `BackfillTest` checks that a copy keeps its write time |
 | `ReassignmentIT` disables demotion; `ProducerExpirationIT` retains no expired row | Both keep the behavior that they test. The new defaults have their own tests |
 | The fault run passes `retries=0` | As strict: that was the default of `--non-idempotent` |

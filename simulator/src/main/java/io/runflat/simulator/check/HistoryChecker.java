@@ -299,6 +299,8 @@ public final class HistoryChecker {
                 baseOffset);
         if (candidates.size() == 1) {
             recordCommit(batch, candidates.getFirst(), baseOffset);
+        } else {
+            checkDurableCopies(batch, MIN_DURABLE_COPIES);
         }
     }
 

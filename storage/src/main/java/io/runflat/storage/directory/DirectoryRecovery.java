@@ -16,6 +16,7 @@ import io.runflat.storage.file.Blocks;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.log.DirectoryServices;
+import io.runflat.storage.log.LogCodec;
 import io.runflat.storage.log.LogImage;
 import io.runflat.storage.log.LogReplayer;
 import io.runflat.storage.log.LogState;
@@ -225,7 +226,7 @@ public final class DirectoryRecovery {
                 context, Blocks.allocateBuffer(context.config().segments().ioBytes()))) {
             for (int shard = 0; shard < shardLoops.size(); shard++) {
                 for (LogState log : replayer.getLogsOfShard(shard)) {
-                    LogImage image = log.createImage(context.clock().getMonotonicMs());
+                    LogImage image = LogCodec.createImage(log, context.clock().getMonotonicMs());
                     writer.writeImage(image);
                     replayer.getMemories().get(shard).unpinRuns(image.unflushedRuns());
                 }

@@ -26,7 +26,7 @@ public final class HistoryBuilder {
             LogPosition marker = new LogPosition(input.readInt(), input.readLong());
             checkFormat(
                     marker.epoch() > previous.epoch() && marker.offset() >= previous.offset(),
-                    "Epoch markers are not ascending",
+                    "Epoch markers are not ascending: previous=%s, marker=%s",
                     previous,
                     marker);
             markers.add(marker);

@@ -74,8 +74,8 @@ public final class LogReplayer {
     }
 
     public void restoreImage(ByteBuf state, ImageParts parts, int formatVersion) throws IOException {
-        LogState log = addLog(LogState.decodePartitionId(state), state.readLong());
-        log.restoreImage(state, parts, formatVersion, nowMs);
+        LogState log = addLog(LogCodec.decodePartitionId(state), state.readLong());
+        LogCodec.restoreImage(log, state, parts, formatVersion, nowMs);
         log.removeSegmentsBelowStart();
         flushIfOverBudget(log);
     }
@@ -83,7 +83,7 @@ public final class LogReplayer {
     public void replayEntry(EntryHeader header, ByteBuf payload, int formatVersion) throws IOException {
         highestLogId = Math.max(highestLogId, header.logId());
         if (header.type() == EntryHeader.Type.CREATE) {
-            PartitionId partitionId = LogState.decodePartitionId(payload);
+            PartitionId partitionId = LogCodec.decodePartitionId(payload);
             LogState existing = logsByPartition.get(partitionId);
             if (existing == null || existing.logId < header.logId()) {
                 addLog(partitionId, header.logId()).version = header.version();
@@ -104,10 +104,10 @@ public final class LogReplayer {
         switch (header.type()) {
             case BATCHES -> {
                 flushIfOverBudget(log);
-                log.appendBatches(payload, nowMs);
+                LogCodec.appendBatches(log, payload, nowMs);
             }
             case MARKER -> log.appendMarker(payload.readInt());
-            case TRUNCATE -> log.truncateTo(LogState.decodePosition(payload));
+            case TRUNCATE -> log.truncateTo(LogCodec.decodePosition(payload));
             case START_OFFSET -> {
                 log.advanceStartOffset(payload.readLong(), payload.readLong());
                 log.removeSegmentsBelowStart();
@@ -117,13 +117,13 @@ public final class LogReplayer {
                 log.addSnapshotPiece(payload.readBoolean(), payload, pieceFormatVersion, nowMs);
             }
             case RESET -> {
-                LogPosition start = LogState.decodePosition(payload);
+                LogPosition start = LogCodec.decodePosition(payload);
                 if (formatVersion == FormatVersion.FIRST) {
                     log.addSnapshotPiece(true, payload, formatVersion, nowMs);
                 }
                 log.resetTo(start);
             }
-            case SKIP -> log.skipTo(LogState.decodePosition(payload), payload.readLong(), payload.readLong());
+            case SKIP -> log.skipTo(LogCodec.decodePosition(payload), payload.readLong(), payload.readLong());
             case LOST_RANGE -> log.appendLostRange(LostRange.readFrom(payload), nowMs);
             case REPLACE -> log.replaceRange(Replacement.decodeReplacement(log.partitionId, payload, formatVersion));
             case INTEGRITY -> log.restoreIntegrity(payload, formatVersion);

@@ -4,17 +4,13 @@ import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.common.Checks.checkState;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
-import io.runflat.common.TopicId;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
-import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.history.BatchSequence;
 import io.runflat.storage.history.EpochTable;
 import io.runflat.storage.history.HistoryBuilder;
@@ -97,7 +93,10 @@ public final class LogState {
 
     void appendMarker(int epoch) {
         checkState(
-                epoch > epochs.getEndEpoch(), "Marker epoch is not above the end epoch", epoch, epochs.getEndEpoch());
+                epoch > epochs.getEndEpoch(),
+                "Marker epoch is not above the end epoch: epoch=%s, endEpoch=%s",
+                epoch,
+                epochs.getEndEpoch());
         receivedHistory = null;
         epochs.appendMarker(epoch, tail.getEndOffset());
     }
@@ -106,7 +105,7 @@ public final class LogState {
         long baseOffset = RecordBatches.getBaseOffset(source, index);
         checkState(
                 baseOffset == tail.getEndOffset(),
-                "Base offset is not the end offset",
+                "Base offset is not the end offset: baseOffset=%s, endOffset=%s",
                 baseOffset,
                 tail.getEndOffset());
 
@@ -119,7 +118,7 @@ public final class LogState {
         OffsetRange range = lost.range();
         checkFormat(
                 range.startOffset() == tail.getEndOffset() && range.endOffset() > range.startOffset(),
-                "Lost range does not follow the end offset",
+                "Lost range does not follow the end offset: range=%s, endOffset=%s",
                 range,
                 tail.getEndOffset());
         BatchSequence.decodeSequences(lost).forEach(batch -> producers.recordLostBatch(batch, nowMs));
@@ -133,7 +132,7 @@ public final class LogState {
         LogPosition end = new LogPosition(epochs.getEndEpoch(), tail.getEndOffset());
         checkFormat(
                 start.offset() > end.offset() && start.epoch() >= Math.max(0, end.epoch()) && absentBytes >= 0,
-                "Skip has an invalid target, log end or size",
+                "Skip has an invalid target, log end or size: start=%s, end=%s, absentBytes=%s",
                 start,
                 end,
                 absentBytes);
@@ -146,7 +145,7 @@ public final class LogState {
         int sourceEpoch = getReceivedHistory().findEpochOfOffset(end.offset() - 1);
         checkFormat(
                 lastEpoch == sourceEpoch || lastEpoch == LogPosition.NO_EPOCH || sourceEpoch == LogPosition.NO_EPOCH,
-                "The last batch has another epoch in the snapshot",
+                "The last batch has another epoch in the snapshot: lastEpoch=%s, sourceEpoch=%s",
                 lastEpoch,
                 sourceEpoch);
         installReceivedHistory(start);
@@ -162,7 +161,7 @@ public final class LogState {
         Segment segment = replacement.segment();
         checkState(
                 segment.endOffset() <= tail.getCommittedOffset(),
-                "Replacement ends above the committed offset",
+                "Replacement ends above the committed offset: segmentEndOffset=%s, committedOffset=%s",
                 segment.endOffset(),
                 tail.getCommittedOffset());
         List<Segment> unused = new ArrayList<>(extents.replaceRange(replacement));
@@ -184,8 +183,15 @@ public final class LogState {
     void truncateTo(LogPosition position) {
         long offset = position.offset();
         checkState(
-                offset >= tail.getCommittedOffset(), "Truncation of committed data", offset, tail.getCommittedOffset());
-        checkState(offset <= tail.getEndOffset(), "Truncation beyond the end offset", offset, tail.getEndOffset());
+                offset >= tail.getCommittedOffset(),
+                "Truncation of committed data: offset=%s, committedOffset=%s",
+                offset,
+                tail.getCommittedOffset());
+        checkState(
+                offset <= tail.getEndOffset(),
+                "Truncation beyond the end offset: offset=%s, endOffset=%s",
+                offset,
+                tail.getEndOffset());
         tail.truncateTo(offset);
         producers.truncateTo(offset);
         integrity.removeDamage(offset, Long.MAX_VALUE);
@@ -194,7 +200,11 @@ public final class LogState {
 
     void advanceCommittedOffset(long offset) {
         if (offset > tail.getCommittedOffset()) {
-            checkState(offset <= tail.getEndOffset(), "Commit beyond the end offset", offset, tail.getEndOffset());
+            checkState(
+                    offset <= tail.getEndOffset(),
+                    "Commit beyond the end offset: offset=%s, endOffset=%s",
+                    offset,
+                    tail.getEndOffset());
             tail.advanceCommittedOffset(offset);
             producers.advanceCommittedOffset(offset);
         }
@@ -204,7 +214,7 @@ public final class LogState {
     void advanceStartOffset(long offset, long knownBoundary) {
         checkState(
                 offset <= tail.getCommittedOffset(),
-                "Start beyond the committed offset",
+                "Start beyond the committed offset: offset=%s, committedOffset=%s",
                 offset,
                 tail.getCommittedOffset());
         startOffset = Math.max(startOffset, offset);
@@ -218,6 +228,13 @@ public final class LogState {
         }
         epochs.removeEpochsEndingBelow(firstBatchOffset);
         integrity.removeDamage(0, firstBatchOffset);
+    }
+
+    /** Sets the offsets of a new log from its image. */
+    void restoreOffsets(long storedStartOffset, long storedFirstBatchOffset, long flushedOffset) {
+        startOffset = storedStartOffset;
+        firstBatchOffset = storedFirstBatchOffset;
+        tail.resetTo(flushedOffset);
     }
 
     /** Returns the highest end of a damaged range at or below {@code offset}, or 0. */
@@ -291,7 +308,7 @@ public final class LogState {
         LogPosition lastMarker = history.getLastMarker();
         checkFormat(
                 lastMarker.epoch() <= start.epoch() && lastMarker.offset() <= start.offset(),
-                "Snapshot has an epoch marker after its start",
+                "Snapshot has an epoch marker after its start: lastMarker=%s, start=%s",
                 lastMarker,
                 start);
         receivedHistory = null;
@@ -309,103 +326,16 @@ public final class LogState {
         return receivedHistory;
     }
 
-    public LogImage createImage(long nowMs) {
-        ByteBuf output = Unpooled.buffer();
-        encodePartitionId(partitionId, output).writeLong(logId).writeLong(version);
-        output.writeLong(startOffset).writeLong(firstBatchOffset);
-        output.writeLong(tail.getFlushedOffset()).writeLong(tail.getCommittedOffset());
-        extents.encodeExtents(output);
-        if (!integrity.isInitial()) {
-            integrity.encodeIntegrity(output);
-        }
-        return new LogImage(
-                ByteBufUtil.getBytes(output),
-                captureHistory(Long.MAX_VALUE, nowMs),
-                receivedHistory == null ? null : receivedHistory.createImage(nowMs),
-                tail.pinUnflushedRuns(tail.getEndOffset(), Long.MAX_VALUE));
+    @Nullable
+    HistoryImage captureReceivedHistory(long nowMs) {
+        return receivedHistory == null ? null : receivedHistory.createImage(nowMs);
     }
 
-    /** Fills a new log from an image. {@code input} is positioned after the partition ID and the log ID. */
-    void restoreImage(ByteBuf input, ImageParts parts, int formatVersion, long nowMs) {
-        version = input.readLong();
-        startOffset = input.readLong();
-        firstBatchOffset = input.readLong();
-        tail.resetTo(input.readLong());
-        long committedOffset = input.readLong();
-        if (formatVersion == FormatVersion.FIRST) {
-            parts.history.addPiece(input, formatVersion, nowMs);
-        }
-        // The table of a version 1 follower may be ahead of its log.
-        parts.history.removeBatchesFrom(committedOffset);
-        parts.history.moveTo(epochs, producers);
-        extents.decodeExtents(partitionId, input, formatVersion);
-        for (ByteBuf run : parts.unflushedRuns) {
-            if (run.isReadable(RecordBatches.HEADER_SIZE)) {
-                restoreSkip(RecordBatches.getBaseOffset(run, run.readerIndex()));
-            }
-            appendBatches(run, nowMs);
-        }
-        restoreSkip(committedOffset);
+    void restoreReceivedHistory(ImageParts parts) {
         receivedHistory = parts.receivedHistory;
-        if (input.isReadable()) {
-            restoreIntegrity(input, formatVersion);
-        }
-        advanceCommittedOffset(committedOffset);
-        checkFormat(
-                0 <= firstBatchOffset && firstBatchOffset <= startOffset && startOffset <= tail.getCommittedOffset(),
-                "Checkpointed offsets are not ascending",
-                firstBatchOffset,
-                startOffset,
-                committedOffset);
     }
 
-    /** The unflushed batches of an image are consecutive, except where the log has skipped offsets. */
-    private void restoreSkip(long offset) {
-        if (offset > tail.getEndOffset()) {
-            tail.skipTo(offset);
-        }
-    }
-
-    /** A placeholder of format version 1 becomes a lost range. */
-    void appendBatches(ByteBuf batches, long nowMs) {
-        while (batches.isReadable()) {
-            int size = RecordBatches.getSize(batches, batches.readerIndex());
-            if (size < RecordBatches.HEADER_SIZE
-                    || size > batches.readableBytes()
-                    || RecordBatches.getLastOffsetDelta(batches, batches.readerIndex()) < 0) {
-                throw new MalformedDataException(
-                        "Invalid batch of " + size + " bytes at offset " + tail.getEndOffset() + " of " + partitionId);
-            }
-            if (RecordBatches.isPlaceholder(batches, batches.readerIndex())) {
-                appendLostRange(LostRange.readPlaceholder(batches, batches.readerIndex()), nowMs);
-            } else {
-                appendBatch(batches, batches.readerIndex(), size, nowMs);
-            }
-            batches.skipBytes(size);
-        }
-    }
-
-    static ByteBuf encodePartitionId(PartitionId id, ByteBuf output) {
-        return output.writeLong(id.topicId().high())
-                .writeLong(id.topicId().low())
-                .writeInt(id.index());
-    }
-
-    static PartitionId decodePartitionId(ByteBuf input) {
-        return new PartitionId(new TopicId(input.readLong(), input.readLong()), input.readInt());
-    }
-
-    static ByteBuf encodePosition(LogPosition position) {
-        return Unpooled.buffer(Integer.BYTES + Long.BYTES)
-                .writeInt(position.epoch())
-                .writeLong(position.offset());
-    }
-
-    static LogPosition decodePosition(ByteBuf input) {
-        return new LogPosition(input.readInt(), input.readLong());
-    }
-
-    private HistoryImage captureHistory(long maxMarkerOffset, long nowMs) {
+    HistoryImage captureHistory(long maxMarkerOffset, long nowMs) {
         return new HistoryImage(epochs.listMarkers(maxMarkerOffset), producers.captureCommittedRows(nowMs));
     }
 }

@@ -143,7 +143,11 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public void appendBatch(ByteBuf source, int index, int length) {
         int epoch = RecordBatches.getLeaderEpoch(source, index);
-        checkState(epoch == getEndEpoch(), "Batch epoch is not the end epoch", epoch, getEndEpoch());
+        checkState(
+                epoch == getEndEpoch(),
+                "Batch epoch is not the end epoch: epoch=%s, endEpoch=%s",
+                epoch,
+                getEndEpoch());
         if (core.isClosed()) {
             return;
         }
@@ -165,7 +169,7 @@ final class WalBackedLog implements PartitionLog {
             core.recordRemovalOfDamage();
             state.truncateTo(position);
             journal.limitDurablePosition(position);
-            journal.logMutation(EntryHeader.Type.TRUNCATE, LogState.encodePosition(position));
+            journal.logMutation(EntryHeader.Type.TRUNCATE, LogCodec.encodePosition(position));
         }
     }
 
@@ -224,7 +228,7 @@ final class WalBackedLog implements PartitionLog {
         List<Segment> removed = state.resetTo(snapshot.start());
         coldReader.removeWindows(0, Long.MAX_VALUE);
         journal.limitDurablePosition(LogPosition.EMPTY);
-        journal.logMutation(EntryHeader.Type.RESET, LogState.encodePosition(snapshot.start()));
+        journal.logMutation(EntryHeader.Type.RESET, LogCodec.encodePosition(snapshot.start()));
         shard.deleteSegmentsWhenDurable(removed);
     }
 
@@ -239,7 +243,7 @@ final class WalBackedLog implements PartitionLog {
         CodeProbes.recordHit("storage.skip");
         journal.logMutation(
                 EntryHeader.Type.SKIP,
-                LogState.encodePosition(snapshot.start()).writeLong(absentBytes).writeLong(startOffset));
+                LogCodec.encodePosition(snapshot.start()).writeLong(absentBytes).writeLong(startOffset));
         shard.deleteSegmentsWhenDurable(removed);
     }
 
@@ -257,7 +261,11 @@ final class WalBackedLog implements PartitionLog {
         if (core.isClosed() || offset < state.getFirstBatchOffset()) {
             return ReadStatus.FAILED;
         }
-        checkState(endOffset <= getEndOffset(), "Read beyond the end offset", endOffset, getEndOffset());
+        checkState(
+                endOffset <= getEndOffset(),
+                "Read beyond the end offset: readEndOffset=%s, logEndOffset=%s",
+                endOffset,
+                getEndOffset());
         long nextOffset = offset;
         int readBytes = 0;
         while (nextOffset < endOffset) {
@@ -317,7 +325,7 @@ final class WalBackedLog implements PartitionLog {
     }
 
     void logCreation() {
-        journal.logMutation(EntryHeader.Type.CREATE, LogState.encodePartitionId(state.partitionId, Unpooled.buffer()));
+        journal.logMutation(EntryHeader.Type.CREATE, LogCodec.encodePartitionId(state.partitionId, Unpooled.buffer()));
     }
 
     void deleteData() {
@@ -334,7 +342,7 @@ final class WalBackedLog implements PartitionLog {
 
     LogImage createImage() {
         journal.sealNewestEntry();
-        return state.createImage(shard.getTickTimeMs());
+        return LogCodec.createImage(state, shard.getTickTimeMs());
     }
 
     /** Makes {@code snapshot} the received history of the state, which the caller then installs. */

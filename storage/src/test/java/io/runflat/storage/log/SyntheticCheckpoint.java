@@ -31,7 +31,7 @@ public final class SyntheticCheckpoint {
                 log.appendMarker(1);
                 segments.forEach(segment -> log.extents.addLast(Extent.coverSegment(segment)));
                 log.tail.resetTo(segments.getLast().endOffset());
-                writer.writeImage(log.createImage(0));
+                writer.writeImage(LogCodec.createImage(log, 0));
             }
             writer.commitCheckpoint(reader.getSummary());
         }
