@@ -1,5 +1,7 @@
 package io.runflat.kafka;
 
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.MAX_WAIT_MS;
 import static io.runflat.kafka.TestRequests.createFetch;
@@ -100,6 +102,24 @@ class FetchTest {
 
         assertThat(listOffsets(receiveResults().getFirst())).isEmpty();
         assertThat(listOffsets(receiveResults().getFirst())).containsExactly(0L);
+    }
+
+    @Test
+    void reportsCurrentHighWatermarksOfPartitionsBeyondTheResponseLimit() {
+        FetchPartition[] positions = new FetchPartition[8];
+        for (int index = 0; index < positions.length; index++) {
+            addBatches(index, 5000);
+            positions[index] = createPosition(index, 0);
+        }
+        sendFetch(createFetch(topic, positions), 18);
+        for (int index = 0; index < positions.length; index++) {
+            addBatches(index, 5000);
+        }
+
+        List<PartitionData> results = sendFetch(createFetch(topic, positions).setMaxBytes(100), 18);
+
+        assertThat(results).flatExtracting(TestRequests::listOffsets).containsExactly(0L);
+        assertThat(results).extracting(PartitionData::highWatermark).hasSize(8).containsOnly(2L);
     }
 
     @Test

@@ -88,7 +88,12 @@ final class FetchOperation {
         }
     }
 
-    boolean hasCapacity() {
+    /** A full response lists every partition, so it needs their current offsets even when no more records fit. */
+    boolean needsMorePartitions() {
+        return hasCapacity() || !response.isIncremental();
+    }
+
+    private boolean hasCapacity() {
         if (memory.isExhausted()) {
             maxBytes = Math.min(maxBytes, LOW_MEMORY_RESPONSE_BYTES);
         }

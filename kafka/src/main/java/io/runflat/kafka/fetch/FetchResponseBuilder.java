@@ -35,6 +35,10 @@ final class FetchResponseBuilder {
         response.setSessionId(sessionId);
     }
 
+    boolean isIncremental() {
+        return incremental;
+    }
+
     /** Returns the session to the connection's loop, so the caller must not use it afterwards. */
     void sendResponse(FetchSession session, RecordBuffer buffer) {
         Collection<FetchSessionPartition> partitions =

@@ -109,7 +109,7 @@ final class ShardReader {
                 readyTimeNanos = NOT_NOTIFIED;
             }
         }
-        for (int count = 0; unreadCount > 0 && !closed && operation.hasCapacity(); count++, unreadCount--) {
+        for (int count = 0; unreadCount > 0 && !closed && operation.needsMorePartitions(); count++, unreadCount--) {
             if (count == SLICE_PARTITION_COUNT) {
                 return false;
             }
