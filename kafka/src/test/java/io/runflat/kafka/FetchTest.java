@@ -1,7 +1,5 @@
 package io.runflat.kafka;
 
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-
 import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.MAX_WAIT_MS;
 import static io.runflat.kafka.TestRequests.createFetch;
@@ -16,6 +14,7 @@ import io.runflat.storage.ReadStatus;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.MetadataRequestData;

@@ -39,7 +39,7 @@ final class ShardLogs {
     @Nullable
     ReplicaState openLog(TopicInfo topic, PartitionId partitionId) {
         DirectoryId recordedId = topic.partitions().get(partitionId.index()).getDirectoryId(shard.getBrokerId());
-        DataDirectory directory = findDirectoryWithLog(partitionId)
+        DataDirectory directory = findDirectoryWithLog(partitionId, recordedId)
                 .or(() -> directories.stream()
                         .filter(candidate -> candidate.getId().equals(recordedId))
                         .findFirst())
@@ -111,13 +111,18 @@ final class ShardLogs {
         }
     }
 
-    /** A directory that was temporarily absent can hold an older copy, so the highest position wins. */
-    private Optional<DataDirectory> findDirectoryWithLog(PartitionId partitionId) {
+    /**
+     * Another directory can have a copy, if one was temporarily absent or a deletion was not durable. Only the recorded
+     * directory counts in a recovery election, so its copy wins, and otherwise the one with the highest position.
+     */
+    private Optional<DataDirectory> findDirectoryWithLog(PartitionId partitionId, DirectoryId recordedId) {
         return directories.stream()
                 .filter(directory -> directory.getLogStore(shardIndex).findLog(partitionId) != null)
-                .max(Comparator.comparing(directory -> Objects.requireNonNull(
-                                directory.getLogStore(shardIndex).findLog(partitionId))
-                        .getEndPosition()));
+                .max(Comparator.comparing(
+                                (DataDirectory directory) -> directory.getId().equals(recordedId))
+                        .thenComparing(directory -> Objects.requireNonNull(
+                                        directory.getLogStore(shardIndex).findLog(partitionId))
+                                .getEndPosition()));
     }
 
     /** The fewest logs win, so a replaced disk gets back about as many as it had. */
