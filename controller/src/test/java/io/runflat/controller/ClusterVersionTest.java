@@ -7,9 +7,15 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.Outcome;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicInfo;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that the previous release formed, and whose second controller still runs that release. */
@@ -57,6 +63,25 @@ class ClusterVersionTest {
         cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
         cluster.crashBroker(3);
         assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2, 3, 4);
+    }
+
+    @Test
+    void compactionNeedsTheLatestVersionAndAnotherTopicThanTheOffsets() {
+        assertThat(createCompactedTopic("table").error()).isEqualTo(ControllerError.INVALID_CONFIG);
+
+        cluster.oldEndpoints.clear();
+        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
+        assertThat(createCompactedTopic("table").error()).isEqualTo(ControllerError.NONE);
+        assertThat(createCompactedTopic(TopicInfo.OFFSETS_TOPIC_NAME).error())
+                .isEqualTo(ControllerError.INVALID_CONFIG);
+    }
+
+    private Outcome createCompactedTopic(String name) {
+        var topic = new CreateTopicsRequest.Topic(name, 1, 3, List.of(), Map.of("cleanup.policy", "compact"));
+        return cluster.send(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false))
+                .results()
+                .getFirst()
+                .outcome();
     }
 
     private void assertVersionStays() {

@@ -5,10 +5,12 @@ import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.RecordBatches;
+import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
+import io.runflat.storage.ReadStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -110,6 +112,29 @@ class CompactionTest {
     }
 
     @Test
+    void compactsBothSidesOfAnAbsentRangeWithoutPurging() {
+        configureTopic("cleanup.policy", "compact");
+        cluster.commitValues(OLD_VALUE);
+        cluster.waitForCatchUp(3);
+        cluster.isolate(3);
+        cluster.commitIsr(1, 2);
+        cluster.commitValues(DELETION);
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1, 0);
+        // A temporary substitute does not backfill.
+        cluster.replicas = List.of(1, 2, 4, 3);
+        cluster.substitutes = List.of(new Substitute(3, 4, Substitute.Role.TEMPORARY));
+        cluster.publishImage();
+        cluster.network.unblockAllLinks();
+        commitRounds(3);
+        cluster.scheduler.runForMs(30_000);
+
+        assertThat(third.getLog().getRanges().listHeldRanges())
+                .map(held -> held.times().compaction().cleanOffset())
+                .containsOnly(1L, 2L + 3 * KEY_COUNT);
+        assertThat(readRecords(first)).contains(DELETION);
+    }
+
+    @Test
     void replicaThatReturnsAfterThePurgeReplacesItsStaleRanges() {
         purgeTombstoneWithoutThird();
         cluster.replicas = List.of(1, 2, 3);
@@ -151,7 +176,17 @@ class CompactionTest {
 
         cluster.replicas = List.of(1, 2, 3);
         third.start();
-        cluster.publishImage();
+        cluster.sendImage();
+        cluster.waitUntil(() -> third.getLog().getRanges().findStaleRange(0) != null);
+        cluster.isolate(3);
+        cluster.scheduler.runForMs(100);
+        assertThat(third.getPartition().read(0, 1 << 20, true, (_, _, _, _) -> {}))
+                .isEqualTo(ReadStatus.PENDING);
+        cluster.scheduler.runForMs(100);
+        assertThat(third.getPartition().read(0, 1 << 20, true, (_, _, _, _) -> {}))
+                .isEqualTo(ReadStatus.PENDING);
+
+        cluster.network.unblockAllLinks();
         cluster.waitForCatchUp(3);
         assertThat(readRecords(third)).isEqualTo(readRecords(first));
     }

@@ -13,6 +13,7 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
+import io.runflat.storage.OffsetRange;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -135,6 +136,8 @@ public final class LogRangeApis implements ApiFamily {
         long startOffset = offset == DeleteRecordsRequest.HIGH_WATERMARK ? leader.getHighWatermark() : offset;
         if (leader.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
             call.completeWithError(Errors.INVALID_TOPIC_EXCEPTION);
+        } else if (!mayDeleteRecords(leader, startOffset)) {
+            call.completeWithError(Errors.POLICY_VIOLATION);
         } else if (!leader.isMarkerCommitted()) {
             call.retryOrFail(Errors.LEADER_NOT_AVAILABLE);
         } else if (startOffset < 0 || startOffset > leader.getHighWatermark()) {
@@ -148,5 +151,12 @@ public final class LogRangeApis implements ApiFamily {
                 }
             });
         }
+    }
+
+    /** A topic that is only compacted keeps its keys, except where a lost range blocks its consumers. */
+    private static boolean mayDeleteRecords(Partition leader, long startOffset) {
+        OffsetRange lost = leader.findLostRange(leader.getLogStartOffset());
+        return leader.getTopic().config().getCleanupPolicy().deletes()
+                || (lost != null && lost.startOffset() < startOffset);
     }
 }

@@ -51,7 +51,7 @@ public final class BatchFilter implements RecordFilter {
             if (testNextRecord(input, baseOffset, predicate)) {
                 int length = input.position() - recordIndex;
                 if (retainedBytes < recordIndex) {
-                    System.arraycopy(input.array(), recordIndex, input.array(), retainedBytes, length);
+                    System.arraycopy(records.array(), recordIndex, records.array(), retainedBytes, length);
                 }
                 retainedBytes += length;
                 retainedCount++;
@@ -96,7 +96,7 @@ public final class BatchFilter implements RecordFilter {
         } catch (RuntimeException e) {
             throw new MalformedDataException("Invalid record in the batch at offset " + baseOffset, e);
         }
-        return predicate.testRecord(offset, input.array(), keyIndex, keyLength, isTombstone);
+        return predicate.testRecord(offset, records.array(), keyIndex, keyLength, isTombstone);
     }
 
     private ByteBuffer loadRecords(ByteBuf source, int index) {

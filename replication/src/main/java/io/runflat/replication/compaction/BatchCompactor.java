@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
+import java.util.BitSet;
 
 /** The record processing of one pass: it maps the keys, and then filters the batches. Confined to the compaction thread. */
 final class BatchCompactor {
@@ -15,16 +16,33 @@ final class BatchCompactor {
      */
     record Output(ByteBuf batches, boolean hasTombstones, boolean hasNewTombstones) {}
 
+    private static final int PREFETCH_COUNT = 64;
+
     private final RecordFilter filter;
     private final KeyMap keys;
     private final long mapStartOffset;
     private final long purgeOffset;
+
+    /** Which of the first {@link #maxFlagCount} mapped offsets are superseded. It saves their second lookup. */
+    private final BitSet supersededFlags = new BitSet();
+
+    private final int maxFlagCount;
+
+    /** The records of the current batch that wait to be mapped. */
+    private final long[] pendingOffsets = new long[PREFETCH_COUNT];
+
+    private final int[] pendingIndexes = new int[PREFETCH_COUNT];
+    private final int[] pendingLengths = new int[PREFETCH_COUNT];
+    private byte[] pendingBytes = new byte[0];
+    private int pendingCount;
+
     private long mapEndOffset;
     private boolean hasTombstones;
     private boolean hasNewTombstones;
 
     /** The log is clean up to {@code mapStartOffset}, and the tombstones below {@code purgeOffset} are removed. */
-    BatchCompactor(RecordFilter filter, KeyMap keys, long mapStartOffset, long purgeOffset) {
+    BatchCompactor(RecordFilter filter, KeyMap keys, int maxFlagCount, long mapStartOffset, long purgeOffset) {
+        this.maxFlagCount = maxFlagCount;
         this.filter = filter;
         this.keys = keys;
         this.mapStartOffset = mapStartOffset;
@@ -35,7 +53,7 @@ final class BatchCompactor {
     /** Returns the end of the mapped offsets, which is before the end of {@code batches} once the map is full. */
     long mapKeys(ByteBuf batches) {
         for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSize(batches, index)) {
-            if (!filter.visitRecords(batches, index, this::mapRecord)) {
+            if (!filter.visitRecords(batches, index, this::mapRecord) || !mapPendingRecords()) {
                 CodeProbes.recordHit("compaction.key_map_full");
                 break;
             }
@@ -73,10 +91,35 @@ final class BatchCompactor {
     }
 
     private boolean mapRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone) {
-        mapEndOffset = Math.max(mapEndOffset, offset);
-        return offset < mapStartOffset
-                || keyLength == RecordFilter.NO_KEY
-                || keys.putOffset(bytes, keyIndex, keyLength, offset);
+        if (offset >= mapStartOffset && keyLength != RecordFilter.NO_KEY) {
+            pendingBytes = bytes;
+            pendingOffsets[pendingCount] = offset;
+            pendingIndexes[pendingCount] = keyIndex;
+            pendingLengths[pendingCount++] = keyLength;
+        }
+        return pendingCount < PREFETCH_COUNT || mapPendingRecords();
+    }
+
+    /** Returns false if the map is full. */
+    private boolean mapPendingRecords() {
+        int count = pendingCount;
+        pendingCount = 0;
+        keys.prefetchKeys(pendingBytes, pendingIndexes, pendingLengths, count);
+        for (int i = 0; i < count; i++) {
+            long previousOffset = keys.putOffset(pendingBytes, pendingIndexes[i], pendingLengths[i], pendingOffsets[i]);
+            if (previousOffset == KeyMap.FULL) {
+                mapEndOffset = pendingOffsets[i];
+                return false;
+            }
+            if (hasFlag(previousOffset)) {
+                supersededFlags.set((int) (previousOffset - mapStartOffset));
+            }
+        }
+        return true;
+    }
+
+    private boolean hasFlag(long offset) {
+        return offset >= mapStartOffset && offset - mapStartOffset < maxFlagCount;
     }
 
     /** A record without a key is from before the topic was compacted. Nothing supersedes it. */
@@ -84,7 +127,9 @@ final class BatchCompactor {
         if (keyLength == RecordFilter.NO_KEY) {
             return true;
         }
-        if (keys.findOffset(bytes, keyIndex, keyLength) > offset) {
+        if (hasFlag(offset)
+                ? supersededFlags.get((int) (offset - mapStartOffset))
+                : keys.findOffset(bytes, keyIndex, keyLength) > offset) {
             return false;
         }
         if (isTombstone && offset < purgeOffset) {

@@ -56,6 +56,10 @@ public final class CompactionWorker {
     /** Requires the turn. */
     BatchCompactor createCompactor(CompactionPlan plan) {
         return new BatchCompactor(
-                filter, new KeyMap(keyMapBytes, random.nextLong()), plan.cleanOffset(), plan.purgeOffset());
+                filter,
+                new KeyMap(keyMapBytes, random.nextLong()),
+                keyMapBytes / 2,
+                plan.cleanOffset(),
+                plan.purgeOffset());
     }
 }

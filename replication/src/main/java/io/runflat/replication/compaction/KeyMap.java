@@ -15,6 +15,7 @@ import java.util.List;
  */
 final class KeyMap {
     static final long NOT_FOUND = -1;
+    static final long FULL = -2;
 
     private static final int DIGEST_BYTES = 32;
 
@@ -38,6 +39,10 @@ final class KeyMap {
     /** Linear probing. A slot has the hash above the entry's position, and is 0 if it is free. */
     private long[] slots = new long[MIN_SLOT_COUNT];
 
+    /** Keeps the compiler from removing the reads of {@link #prefetchKeys}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     private int keyCount;
     private int endPosition = 1;
 
@@ -55,18 +60,19 @@ final class KeyMap {
         this.seed = seed;
     }
 
-    /** Returns false if the key is new and the map is full. An empty map takes any key. */
-    boolean putOffset(byte[] bytes, int index, int length, long offset) {
+    /** Returns the key's previous offset, {@link #NOT_FOUND}, or {@link #FULL} if it refuses a new key. An empty map takes any key. */
+    long putOffset(byte[] bytes, int index, int length, long offset) {
         selectKey(bytes, index, length);
         int position = (int) slots[findSlot()];
+        long previousOffset = readOffset(position);
         if (position == 0) {
             if (!reserveEntry()) {
-                return false;
+                return FULL;
             }
             position = addEntry();
         }
         LONGS.set(getPage(position), position & (PAGE_BYTES - 1), offset);
-        return true;
+        return previousOffset;
     }
 
     long findOffset(byte[] bytes, int index, int length) {
@@ -74,7 +80,34 @@ final class KeyMap {
             return NOT_FOUND;
         }
         selectKey(bytes, index, length);
-        int position = (int) slots[findSlot()];
+        return readOffset((int) slots[findSlot()]);
+    }
+
+    /** Loads the slots and entries of the keys in independent reads, so that their CPU cache misses overlap. */
+    void prefetchKeys(byte[] bytes, int[] indexes, int[] lengths, int count) {
+        int[] hashes = new int[count];
+        for (int i = 0; i < count; i++) {
+            hashes[i] = lengths[i] > DIGEST_BYTES ? 0 : computeHash(seed, bytes, indexes[i], lengths[i]);
+        }
+        long sum = 0;
+        for (int hash : hashes) {
+            sum += slots[hash & (slots.length - 1)];
+        }
+        int[] positions = new int[count];
+        for (int i = 0; i < count; i++) {
+            int slot = hashes[i] & (slots.length - 1);
+            while (slots[slot] != 0 && (int) (slots[slot] >>> Integer.SIZE) != hashes[i]) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
+            positions[i] = (int) slots[slot];
+        }
+        for (int position : positions) {
+            sum += readOffset(position);
+        }
+        prefetchSum = sum;
+    }
+
+    private long readOffset(int position) {
         return position == 0 ? NOT_FOUND : (long) LONGS.get(getPage(position), position & (PAGE_BYTES - 1));
     }
 

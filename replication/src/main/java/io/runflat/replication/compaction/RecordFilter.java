@@ -10,7 +10,7 @@ public interface RecordFilter {
     int NO_KEY = -1;
 
     interface RecordPredicate {
-        /** The key is valid only during the call. {@code keyLength} may be {@link #NO_KEY}. */
+        /** All records of a batch share {@code bytes}, which {@link #visitRecords} leaves intact until the next batch. {@code keyLength} may be {@link #NO_KEY}. */
         boolean testRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone);
     }
 

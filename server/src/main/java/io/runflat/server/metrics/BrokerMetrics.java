@@ -11,6 +11,7 @@ import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.status.BackfillProgress;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.node.BrokerNode;
@@ -48,6 +49,7 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         config.getDirectories().forEach(path -> collectDirectoryMetrics(scrape, path));
         ClusterImage image = node.getLifecycle().getImage();
         collectBackfillMetrics(scrape);
+        collectCompactionMetrics(scrape);
         scrape.addValue(Metric.METADATA_VERSION, image.version());
         scrape.addValue(Metric.GROUP_MEMORY_BYTES, node.getGroupCoordinators().getMemoryBytes());
         scrape.addFlag(
@@ -99,6 +101,14 @@ record BrokerMetrics(NodeConfig config, BrokerNode node, KafkaServer kafkaServer
         scrape.addValue(
                 Metric.BACKFILL_REMAINING_SECONDS,
                 remainingSeconds == null ? Double.POSITIVE_INFINITY : remainingSeconds);
+    }
+
+    private void collectCompactionMetrics(Scrape scrape) {
+        CompactionWorker.Statistics totals = node.getCompactionStatistics();
+        scrape.addValue(Metric.COMPACTION_PASSES_TOTAL, totals.passCount(), "completed");
+        scrape.addValue(Metric.COMPACTION_PASSES_TOTAL, totals.abortedPassCount(), "aborted");
+        scrape.addValue(Metric.COMPACTION_BYTES_TOTAL, totals.readBytes(), "read");
+        scrape.addValue(Metric.COMPACTION_BYTES_TOTAL, totals.writtenBytes(), "written");
     }
 
     private void collectRequestMetrics(Scrape scrape) {

@@ -123,6 +123,12 @@ enum Metric {
     BACKFILL_REMAINING_BYTES(BROKER, GAUGE, "What those replicas have yet to copy."),
     BACKFILL_BYTES_PER_SECOND(BROKER, GAUGE, "How fast the remaining bytes fell in the last 30 s."),
     BACKFILL_REMAINING_SECONDS(BROKER, GAUGE, "The time left at that rate. Infinite while nothing is copied."),
+    COMPACTION_PASSES_TOTAL(
+            BROKER,
+            COUNTER,
+            "Passes of [compaction](compaction.md). The `result` is `completed` or `aborted`.",
+            "result"),
+    COMPACTION_BYTES_TOTAL(BROKER, COUNTER, "The batches that those passes have `read` and `written`.", "direction"),
     TOPIC_SIZE_BYTES(BROKER, GAUGE, "Size of the broker's replicas of a topic.", "topic"),
     PARTITION_HIGH_WATERMARK(
             BROKER, GAUGE, "The offset after the last committed record. Reported by the leader.", "topic", "partition"),

@@ -25,7 +25,7 @@ public final class KeyValueChecker {
     private final Map<String, Long> lastOffsetsByKey = new HashMap<>();
 
     /** For each source of reads, the offset of each key's tombstone that it has shown to be removed. */
-    private final Map<Object, Map<String, Long>> purgedOffsetsBySource = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Map<String, Long>> purgedOffsetsBySource = new IdentityHashMap<>();
 
     /** All offsets from here to the last entry are known. */
     private long knownStartOffset;

@@ -1,0 +1,68 @@
+package io.runflat.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.RecordBatches;
+import io.runflat.kafka.record.BatchFilter;
+import io.runflat.kafka.record.DecodedRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BatchFilterTest {
+    private final BatchFilter filter = new BatchFilter();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+    void keepsTheRetainedRecordsAndTheIdentityOfTheBatch(String codec) {
+        ByteBuf batch = createBatch(codec);
+        List<DecodedRecord> records = DecodedRecord.decodeBatch(batch, 0);
+
+        ByteBuf filtered = filter.filterBatch(batch, 0, (offset, _, _, _, _) -> offset == 101 || offset == 102);
+
+        assertThat(RecordBatches.isValid(filtered, 0, filtered.writerIndex())).isTrue();
+        assertThat(DecodedRecord.decodeBatch(filtered, 0))
+                .usingRecursiveComparison()
+                .isEqualTo(records.subList(1, 3));
+        assertThat(RecordBatches.getEndOffset(filtered, 0)).isEqualTo(104);
+        assertThat(RecordBatches.getMaxTimestamp(filtered, 0)).isEqualTo(30);
+        assertThat(RecordBatches.getAttributes(filtered, 0)).isEqualTo(RecordBatches.getAttributes(batch, 0));
+        assertThat(RecordBatches.getProducerId(filtered, 0)).isEqualTo(5);
+        assertThat(RecordBatches.getBaseSequence(filtered, 0)).isEqualTo(9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "zstd"})
+    void distinguishesNullFromEmptyFields(String codec) {
+        List<String> visits = new ArrayList<>();
+
+        filter.visitRecords(
+                createBatch(codec), 0, (_, _, _, keyLength, isTombstone) -> visits.add(keyLength + " " + isTombstone));
+
+        assertThat(visits).containsExactly("0 false", "1 false", "2 true", "-1 false");
+    }
+
+    private static ByteBuf createBatch(String codec) {
+        Header[] headers = {new RecordHeader("trace", new byte[] {1})};
+        ByteBuf batch = Unpooled.wrappedBuffer(MemoryRecords.withIdempotentRecords(
+                        Compression.of(codec).build(),
+                        5,
+                        (short) 0,
+                        9,
+                        new SimpleRecord(10, new byte[0], new byte[0]),
+                        new SimpleRecord(30, new byte[1], new byte[100_000], headers),
+                        new SimpleRecord(20, new byte[2], null),
+                        new SimpleRecord(40, null, new byte[1]))
+                .buffer());
+        RecordBatches.setPosition(batch, 0, 3, 100);
+        return batch;
+    }
+}
