@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's end of one follower connection. It coalesces the streams that have changed into one message.
  *
- * <p>An idle session sends at once. A busy one waits a fraction of the measured acknowledgment delay between messages,
- * so that messages grow when the network or a CPU is the bottleneck.
+ * <p>An idle session sends at once, as does one with a full message. A busy one waits for its {@link SendInterval}.
  */
 public final class FollowerSession implements ConnectionListener, FollowerMessages.Handler {
     /** One turn of a stream in the rotation. */
@@ -34,7 +33,6 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
 
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int MAX_MESSAGE_BYTES = 512 * 1024;
-    private static final long MAX_SEND_INTERVAL_NANOS = 5_000_000;
     private static final long KEEP_ALIVE_INTERVAL_MS = 500;
     private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * KEEP_ALIVE_INTERVAL_MS);
     private static final long SILENCE_TIMEOUT_MS = 10_000;
@@ -86,6 +84,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
 
     private long expectedBytes;
     private long acknowledgmentDelayNanos;
+    private int lastDataStreamCount;
     private long firstEnqueueNanos;
     private long lastSendNanos;
     private long lastEchoedSendNanos;
@@ -158,6 +157,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
 
     void addExpectedBytes(int byteCount) {
         expectedBytes += byteCount;
+        scheduleSend();
     }
 
     void enqueueStream(Stream stream) {
@@ -186,8 +186,14 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     }
 
     private void scheduleSend() {
-        if (!sendTask.isRequested() && !sendQueue.isEmpty() && creditBytes > 0) {
-            long intervalNanos = Math.min(acknowledgmentDelayNanos / 2, MAX_SEND_INTERVAL_NANOS);
+        if (sendQueue.isEmpty() || creditBytes <= 0) {
+            return;
+        }
+        if (kind == SessionKind.LIVE && expectedBytes >= MAX_MESSAGE_BYTES) {
+            sendTask.requestRun();
+        } else if (!sendTask.isRequested()) {
+            long intervalNanos = SendInterval.computeNanos(
+                    acknowledgmentDelayNanos, lastDataStreamCount, firstUnansweredSendMs != NOT_WAITING);
             sendTask.requestRunWithin(lastSendNanos + intervalNanos - getNanos());
         }
     }
@@ -200,8 +206,11 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
             long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
             ByteBuf message =
                     startMessage(Math.clamp(expectedBytes + overheadBytes, 0, MAX_MESSAGE_BYTES + MAX_CHUNK_BYTES));
+            lastDataStreamCount = 0;
             while (!sendQueue.isEmpty() && message.readableBytes() < MAX_MESSAGE_BYTES) {
+                int startIndex = message.writerIndex();
                 takeNextStream().writeEntries(message);
+                lastDataStreamCount += message.writerIndex() - startIndex > LeaderMessages.DATA_ENTRY_OVERHEAD ? 1 : 0;
             }
             expectedBytes = sendQueue.isEmpty() ? 0 : expectedBytes - message.readableBytes();
             sendMessage(message);

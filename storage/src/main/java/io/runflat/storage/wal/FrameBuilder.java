@@ -156,6 +156,11 @@ final class FrameBuilder {
         }
     }
 
+    /** The entries that ended in the last frame, until they are reported. */
+    int countCompletedEntries() {
+        return completedCounts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
     /** Tells each shard how many of its entries ended in the last frame. */
     void reportDurableEntries() {
         completedCounts.forEach(WalSubmitter::reportDurableEntries);

@@ -27,6 +27,11 @@ public final class WalWriter {
     /** Under the rate limit, a frame has the bytes of one such interval, and the next commit follows at most this much later. */
     private static final long LIMITED_INTERVAL_MS = 100;
 
+    /** A frame with this many entries has concurrent writers, so a longer interval fills the next one instead of idling. */
+    private static final int CONCURRENT_ENTRY_COUNT = 16;
+
+    private static final int CONCURRENT_INTERVAL_FACTOR = 2;
+
     private final DirectoryContext context;
     private final WalRateLimit rateLimit;
     private final EventLoop loop;
@@ -219,10 +224,8 @@ public final class WalWriter {
         long intervalNanos = context.scheduler().recordCommit(frame.capacity(), latencyNanos);
         if (cursor.file().shared()) {
             builder.publishLocations(cursor);
-            intervalNanos = Math.max(
-                    intervalNanos,
-                    SHARED_INTERVAL_FACTOR * context.config().wal().minCommitIntervalNanos());
         }
+        intervalNanos = Math.max(intervalNanos, getIntervalFactor() * context.config().wal().minCommitIntervalNanos());
         writtenEntryBytes.addAndGet(builder.getEntryBytes());
         largeBatchBytesInFile += builder.getLargeBatchBytes();
         cursor = cursor.skipFrame(frame.capacity());
@@ -238,6 +241,13 @@ public final class WalWriter {
         } else {
             loop.execute(commitTask);
         }
+    }
+
+    private int getIntervalFactor() {
+        if (cursor.file().shared()) {
+            return SHARED_INTERVAL_FACTOR;
+        }
+        return builder.countCompletedEntries() >= CONCURRENT_ENTRY_COUNT ? CONCURRENT_INTERVAL_FACTOR : 1;
     }
 
     private void closeFile() throws IOException {
