@@ -1,5 +1,6 @@
 package io.runflat.storage.memory;
 
+import io.runflat.common.EventLoop;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.concurrent.Executor;
 import org.agrona.BitUtil;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -47,7 +47,7 @@ public final class PageAllocator extends AbstractByteBufAllocator
      * Returns Netty's pool, whose fragmentation has no bound, unless this is Linux with Netty's fast memory access. While the
      * buffers first grow, {@code populator} faults in up to {@code maxPopulatedBytes} ahead of them.
      */
-    public static ByteBufAllocator createAllocator(long maxSpareBytes, long maxPopulatedBytes, Executor populator) {
+    public static ByteBufAllocator createAllocator(long maxSpareBytes, long maxPopulatedBytes, EventLoop populator) {
         return System.getProperty("os.name").equals("Linux") && PlatformDependent.hasUnsafe()
                 ? new PageAllocator(maxSpareBytes, new AddressSpace(maxPopulatedBytes, populator))
                 : PooledByteBufAllocator.DEFAULT;

@@ -1,5 +1,6 @@
 package io.runflat.storage.wal;
 
+import io.runflat.common.Clock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.BlockCompressor;
@@ -17,7 +18,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** Cuts the queued entries into frames. Owned by the WAL loop, except that any shard may enqueue. */
 final class FrameBuilder {
     private static final int HEADER_NOT_WRITTEN = -1;
-    private static final int MAX_SKIPPED_FRAMES = 31;
 
     private record HandOff(WalSubmitter submitter, List<WalEntry> entries) {}
 
@@ -26,21 +26,20 @@ final class FrameBuilder {
     private final Queue<HandOff> handOffs = new ConcurrentLinkedQueue<>();
     private final Map<WalSubmitter, Integer> completedCounts = new LinkedHashMap<>();
     private final List<LargeBatch> largeBatches = new ArrayList<>();
+    private final Clock clock;
+    private final CompressionPolicy compression;
     private final ByteBuffer frame;
     private final ByteBuffer compressedFrame;
     private int largeBatchBytes;
     private int nextEntryIndex;
-
-    /** After each failure to compress, about twice as many frames are not even sampled. */
-    private int backoffFrameCount;
-
-    private int remainingBackoffFrameCount;
     private int copiedPayloadBytes = HEADER_NOT_WRITTEN;
     private int continuationBytes;
     private boolean containsMutation;
     private boolean full;
 
-    FrameBuilder(int maxFrameBytes) {
+    FrameBuilder(int maxFrameBytes, Clock clock) {
+        this.clock = clock;
+        compression = new CompressionPolicy(clock);
         frame = Blocks.allocateBuffer(maxFrameBytes);
         compressedFrame = Blocks.allocateBuffer(maxFrameBytes);
     }
@@ -121,22 +120,17 @@ final class FrameBuilder {
         int entryBytes = getEntryBytes();
         int startIndex = FrameHeader.SIZE + Integer.BYTES;
         long maxBytes = Blocks.alignUp(frame.position()) - FileSystem.BLOCK_SIZE - startIndex;
-        if (maxBytes <= 0) {
-            return false;
-        }
-        if (remainingBackoffFrameCount > 0) {
-            remainingBackoffFrameCount--;
+        if (maxBytes <= 0 || !compression.shouldCompress()) {
             return false;
         }
         maxBytes = Math.min(maxBytes, (long) entryBytes * entryBytes / (entryBytes + largeBatchBytes));
+        long startNanos = clock.getMonotonicNanos();
         int sizeBytes = BlockCompressor.compressBlock(
                 frame.slice(FrameHeader.SIZE, entryBytes), compressedFrame.slice(startIndex, (int) maxBytes));
+        compression.recordCompression(sizeBytes != BlockCompressor.NOT_COMPRESSED, clock.getMonotonicNanos() - startNanos);
         if (sizeBytes == BlockCompressor.NOT_COMPRESSED) {
-            remainingBackoffFrameCount = backoffFrameCount;
-            backoffFrameCount = Math.min(2 * backoffFrameCount + 1, MAX_SKIPPED_FRAMES);
             return false;
         }
-        backoffFrameCount = 0;
         CodeProbes.recordHit("storage.frame_compressed");
         compressedFrame.putInt(FrameHeader.SIZE, entryBytes).position(startIndex + sizeBytes);
         largeBatches.clear();
@@ -154,6 +148,10 @@ final class FrameBuilder {
         for (LargeBatch batch : largeBatches) {
             batch.location().publishLocation(cursor.file().index(), cursor.position() + batch.frameIndex());
         }
+    }
+
+    void recordWriteLatency(long latencyNanos) {
+        compression.recordWrite(getEntryBytes(), latencyNanos);
     }
 
     /** The entries that ended in the last frame, until they are reported. */

@@ -72,7 +72,7 @@ public final class WalWriter {
                 context.clock(),
                 (long) context.config().wal().maxFileCount()
                         * context.config().wal().fileBytes());
-        this.builder = new FrameBuilder(context.config().wal().maxFrameBytes());
+        this.builder = new FrameBuilder(context.config().wal().maxFrameBytes(), context.clock());
     }
 
     public WalRateLimit getRateLimit() {
@@ -221,6 +221,7 @@ public final class WalWriter {
             return;
         }
         long latencyNanos = context.clock().getMonotonicNanos() - startNanos;
+        builder.recordWriteLatency(latencyNanos);
         long intervalNanos = context.scheduler().recordCommit(frame.capacity(), latencyNanos);
         if (cursor.file().shared()) {
             builder.publishLocations(cursor);

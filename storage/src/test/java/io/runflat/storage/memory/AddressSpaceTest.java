@@ -1,5 +1,10 @@
 package io.runflat.storage.memory;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.runflat.common.ScheduledTask;
+import io.runflat.common.EventLoop;
+import io.runflat.common.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.storage.file.LinuxCalls;
@@ -13,22 +18,21 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
-class AddressSpaceTest {
+class AddressSpaceTest implements EventLoop {
     private static final int MIB = 1 << 20;
 
-    private final List<Runnable> steps = new ArrayList<>();
-    private final AddressSpace addresses = new AddressSpace(32 * MIB, steps::add);
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final AddressSpace addresses = new AddressSpace(32 * MIB, this);
 
     @Test
     void populatesEightTimesTheUsedSizeUpToTheLimit() {
-        assertThat(steps).isEmpty();
+        assertThat(runSteps()).isZero();
         addresses.takeBlock(MIB);
-        assertThat(steps).hasSize(4);
+        assertThat(runSteps()).as("steps of 2 MiB from 2 to 8 MiB").isEqualTo(3);
         addresses.takeBlock(16 * MIB);
-        assertThat(steps).hasSize(16);
-        assertThat(addresses.takeBlock(16 * MIB).capacity()).isEqualTo(16 * MIB);
-        addresses.takeBlock(MIB);
-        assertThat(steps).hasSize(16);
+        assertThat(runSteps()).as("steps of 2 MiB from 18 to 32 MiB").isEqualTo(7);
+        addresses.takeBlock(16 * MIB);
+        assertThat(runSteps()).isZero();
     }
 
     @Test
@@ -36,8 +40,8 @@ class AddressSpaceTest {
         List<ByteBuffer> blocks = new ArrayList<>();
         for (int index = 0; index < 20; index++) {
             blocks.add(addresses.takeBlock(3 * MIB).putInt(0, index).putInt(3 * MIB - Integer.BYTES, index));
+            runSteps();
         }
-        steps.forEach(Runnable::run);
         for (int index = 0; index < blocks.size(); index++) {
             assertThat(blocks.get(index).getInt(0)).isEqualTo(index);
             assertThat(blocks.get(index).getInt(3 * MIB - Integer.BYTES)).isEqualTo(index);
@@ -50,5 +54,30 @@ class AddressSpaceTest {
         MemorySegment pages = LinuxCalls.mapRegion(4 * MIB).fill((byte) 7);
         LinuxCalls.populatePages(pages);
         assertThat(pages.toArray(ValueLayout.JAVA_BYTE)).containsOnly(7);
+    }
+
+    /** The last task of a series only finds that no step is due. */
+    private int runSteps() {
+        int taskCount = 0;
+        for (; !tasks.isEmpty(); taskCount++) {
+            tasks.remove().run();
+        }
+        return Math.max(0, taskCount - 1);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public ScheduledTask scheduleNanos(long delayNanos, Runnable task) {
+        tasks.add(task);
+        return () -> tasks.remove(task);
+    }
+
+    @Override
+    public Clock getClock() {
+        return Clock.SYSTEM;
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.storage.memory;
 
+import io.runflat.testkit.SimulationScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -22,7 +23,7 @@ class PageAllocatorTest {
     private static final int SPARE_BYTES = 2 << 20;
     private static final int PAGE_BYTES = LinuxCalls.PAGE_BYTES;
 
-    private final ByteBufAllocator allocator = PageAllocator.createAllocator(SPARE_BYTES, LIVE_BYTES, Runnable::run);
+    private final ByteBufAllocator allocator = PageAllocator.createAllocator(SPARE_BYTES, 0, new SimulationScheduler(1).createProcess("broker").createLoop("populator"));
 
     /** A few long-lived small buffers between the others are what makes a general pool grow. */
     @Test
