@@ -50,9 +50,9 @@ public final class Workers {
         int shardCount = shardLoops.size();
         for (Kind kind : Kind.values()) {
             int threadCount = switch (kind) {
-                case DECOMPRESSION -> 2 * shardCount;
-                case BULK_DECOMPRESSION -> Math.min(shardCount, maxBulkThreadCount);
-                case REQUEST, LOOKUP, SASL -> shardCount;
+                case DECOMPRESSION -> shardCount;
+                case BULK_DECOMPRESSION -> Math.min(Math.ceilDiv(shardCount, 2), maxBulkThreadCount);
+                case REQUEST, LOOKUP, SASL -> Math.ceilDiv(shardCount, 2);
             };
             String prefix = kind.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
             List<EventLoop> loops = IntStream.range(0, threadCount)

@@ -26,7 +26,7 @@ class NodeConfigTest {
     void brokerDefaultsFollowTheMachineAndUseLoopback() {
         NodeConfig config = parseConfig("log.dirs=/a, /b,");
         assertThat(config.getListeners().bound()).containsOnly(entry("PLAINTEXT", new Endpoint("127.0.0.1", 9092)));
-        assertThat(config.createBrokerNodeConfig().identity().shardCount()).isEqualTo(1);
+        assertThat(config.createBrokerNodeConfig().identity().shardCount()).isEqualTo(2);
         assertThat(config.createBrokerNodeConfig().groups()).isEqualTo(GroupConfig.DEFAULTS);
         assertThat(config.createStorageConfig(100 * GIB).memory().budgetBytes()).isEqualTo(GIB);
         assertThat(config.findFaultControlFile()).isEmpty();
@@ -74,7 +74,7 @@ class NodeConfigTest {
     void smallestRetentionUnitTakesPrecedence(String overrides, String expectedMs) {
         assertThat(parseConfig(overrides).createKafkaServerConfig().brokerSettings())
                 .containsEntry("log.retention.ms", new BrokerSetting(expectedMs, false))
-                .containsEntry("num.shards", new BrokerSetting("1", true));
+                .containsEntry("num.shards", new BrokerSetting("2", true));
         assertThat(parseConfig(overrides)
                         .createBrokerNodeConfig()
                         .topicDefaults()
