@@ -32,4 +32,4 @@ The last was chosen, by reasoning. Its weakness is that one partition cannot use
 ## Shard count
 
 On two cores, one shard used 28% less CPU per message than two, but had no headroom for a 2x burst
-([measurements](cpu-per-message.md)). The default is one shard per core.
+([measurements](cpu-per-message.md)). The default is one shard per two cores, but at least two ([latency budget](latency-budget.md#shard-count)).

@@ -235,11 +235,13 @@ public final class NodeConfig {
         values.deriveDefault(Settings.QUEUED_MAX_REQUEST_BYTES, queueBytes);
         values.deriveDefault(Settings.QUEUED_MAX_RESPONSE_BYTES, queueBytes);
         values.deriveDefault(Settings.GROUP_MEMORY_BYTES, queueBytes);
-        // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores, which
+        // The disk threads and the kernel's network processing need half of the cores. But one shard on two cores,
+        // which
         // uses the least CPU, has no capacity for a burst; see journal/latency-budget.md.
         int coreCount = machine.coreCount();
         values.deriveDefault(
-                Settings.SHARD_COUNT, Math.clamp(Math.ceilDiv(coreCount, 2), Math.min(coreCount, 2), MAX_DEFAULT_SHARD_COUNT));
+                Settings.SHARD_COUNT,
+                Math.clamp(Math.ceilDiv(coreCount, 2), Math.min(coreCount, 2), MAX_DEFAULT_SHARD_COUNT));
         values.deriveDefault(
                 Settings.STORAGE_MEMORY_BYTES,
                 StorageConfig.createDefault(memoryBytesPerDirectory, 0).memory().budgetBytes());

@@ -1,7 +1,7 @@
 package io.runflat.storage.memory;
 
-import io.runflat.common.EventLoop;
 import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
 import io.runflat.storage.file.LinuxCalls;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;

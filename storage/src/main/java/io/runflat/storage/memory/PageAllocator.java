@@ -1,6 +1,5 @@
 package io.runflat.storage.memory;
 
-import io.runflat.common.EventLoop;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -10,6 +9,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledUnsafeDirectByteBuf;
 import io.netty.util.internal.PlatformDependent;
+import io.runflat.common.EventLoop;
 import io.runflat.storage.file.LinuxCalls;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

@@ -127,7 +127,8 @@ final class FrameBuilder {
         long startNanos = clock.getMonotonicNanos();
         int sizeBytes = BlockCompressor.compressBlock(
                 frame.slice(FrameHeader.SIZE, entryBytes), compressedFrame.slice(startIndex, (int) maxBytes));
-        compression.recordCompression(sizeBytes != BlockCompressor.NOT_COMPRESSED, clock.getMonotonicNanos() - startNanos);
+        compression.recordCompression(
+                sizeBytes != BlockCompressor.NOT_COMPRESSED, clock.getMonotonicNanos() - startNanos);
         if (sizeBytes == BlockCompressor.NOT_COMPRESSED) {
             return false;
         }

@@ -226,7 +226,8 @@ public final class WalWriter {
         if (cursor.file().shared()) {
             builder.publishLocations(cursor);
         }
-        intervalNanos = Math.max(intervalNanos, getIntervalFactor() * context.config().wal().minCommitIntervalNanos());
+        intervalNanos = Math.max(
+                intervalNanos, getIntervalFactor() * context.config().wal().minCommitIntervalNanos());
         writtenEntryBytes.addAndGet(builder.getEntryBytes());
         largeBatchBytesInFile += builder.getLargeBatchBytes();
         cursor = cursor.skipFrame(frame.capacity());

@@ -1,18 +1,18 @@
 package io.runflat.storage.memory;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import io.runflat.common.ScheduledTask;
-import io.runflat.common.EventLoop;
-import io.runflat.common.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.Clock;
+import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
 import io.runflat.storage.file.LinuxCalls;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;

@@ -1,11 +1,11 @@
 package io.runflat.storage.memory;
 
-import io.runflat.testkit.SimulationScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.storage.file.LinuxCalls;
+import io.runflat.testkit.SimulationScheduler;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
@@ -23,7 +23,8 @@ class PageAllocatorTest {
     private static final int SPARE_BYTES = 2 << 20;
     private static final int PAGE_BYTES = LinuxCalls.PAGE_BYTES;
 
-    private final ByteBufAllocator allocator = PageAllocator.createAllocator(SPARE_BYTES, 0, new SimulationScheduler(1).createProcess("broker").createLoop("populator"));
+    private final ByteBufAllocator allocator = PageAllocator.createAllocator(
+            SPARE_BYTES, 0, new SimulationScheduler(1).createProcess("broker").createLoop("populator"));
 
     /** A few long-lived small buffers between the others are what makes a general pool grow. */
     @Test
