@@ -92,7 +92,7 @@ final class ClusterHealth {
         return isOverloaded ? null : findLinkOutlier(brokerId, report.schedulingDelay());
     }
 
-    /** Returns whether half of the brokers, and at least two, wait for a CPU. Which of them is slowest is then random. */
+    /** Returns whether half of the brokers, and at least two, wait for a CPU. Their order by delay is then random. */
     boolean isStarved() {
         long starvedCount = reports.values().stream()
                 .map(HealthReport::schedulingDelay)

@@ -29,7 +29,7 @@ final class ImpairmentControl {
     /** A JVM that has just started is slow until its code is compiled. */
     private static final long WARM_UP_MS = 10_000;
 
-    /** Starvation comes and goes, so no broker counts as slow for this long after it. */
+    /** CPU starvation is intermittent, so no broker counts as slow for this long after it. */
     private static final long STARVATION_MEMORY_MS = 10_000;
 
     private static final int BROKERS_PER_SLOW_BROKER = 10;
@@ -136,7 +136,10 @@ final class ImpairmentControl {
                 });
     }
 
-    /** Returns whether a slow broker has been healthy for long enough to make room for one that is slow now. */
+    /**
+     * Returns whether a slow broker has been healthy for long enough to be restored, so that one that is slow now can
+     * be demoted.
+     */
     private boolean restoreSlowBrokerEarly() {
         for (BrokerInfo broker : state.getBrokers()) {
             if (!broker.fenced()
@@ -158,13 +161,13 @@ final class ImpairmentControl {
     }
 
     private void demoteBroker(int brokerId, Impairment impairment, String reason) {
-        LOG.warn("Broker {} gives up its leaderships and ISR seats for {}: {}", brokerId, impairment, reason);
+        LOG.warn("Broker {} is demoted for {}: {}", brokerId, impairment, reason);
         BrokerInfo broker = state.getBroker(brokerId);
         getHistory(broker).recordDemotion();
         writer.writeImpairment(broker, impairment);
     }
 
-    /** A peer that is already demoted as unreachable explains its broken links. */
+    /** Broken links to a peer that is already demoted as unreachable do not count against this broker. */
     private SortedSet<Integer> findLostPeers(BrokerInfo broker, Connectivity connectivity) {
         return connectivity.findLostPeers(broker.id(), this::isUnreachable);
     }

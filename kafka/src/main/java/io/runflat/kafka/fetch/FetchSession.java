@@ -119,7 +119,8 @@ final class FetchSession {
     void applyRequest(FetchRequestData data, boolean incremental, ClusterImage image, Permissions latestPermissions) {
         boolean hasLease = shards.hasLease();
         if (!hasLease) {
-            // No listener reports that a replica was replaced unnoticed, so a caught-up client would wait here forever.
+            // No listener runs if a leader is replaced without receiving the metadata, so a caught-up client would wait
+            // forever.
             CodeProbes.recordHit("kafka.fetch_without_lease");
             partitions.values().forEach(FetchSessionPartition::requireRead);
         }

@@ -45,7 +45,7 @@ final class LookupQueue {
         scheduleStart(0);
     }
 
-    /** Releases the lookups of calls that have timed out, also while a stalled disk holds all turns. */
+    /** Releases the lookups of calls that have timed out, also while a stalled disk blocks all active lookups. */
     void removeCompleteCalls(Object connection) {
         ArrayDeque<Lookup> lookups = lookupsByConnection.get(connection);
         if (lookups != null && lookups.removeIf(lookup -> lookup.call().isComplete()) && lookups.isEmpty()) {

@@ -119,7 +119,10 @@ public final class CommittedLog {
         return previous == null || previous.getKey() + previous.getValue().getRecordCount() <= baseOffset;
     }
 
-    /** Returns whether a batch that nobody has seen lies between the committed neighbors of {@code batch} in its stream. */
+    /**
+     * Returns whether a batch that no reader has seen lies between the committed neighbors of {@code batch} in its
+     * stream.
+     */
     boolean hasUnknownOffsetsAround(ProducedBatch batch) {
         boolean unknown = false;
         long nextOffset = 0;

@@ -39,13 +39,6 @@ public final class BlockWriter {
         }
     }
 
-    public void padTo(long position, byte padding) throws IOException {
-        while (getPosition() < position) {
-            staging.put(padding);
-            writeIfFull();
-        }
-    }
-
     /** Pads the last block and writes what is staged. */
     public void finishWriting(byte padding) throws IOException {
         while (staging.position() % FileSystem.BLOCK_SIZE != 0) {

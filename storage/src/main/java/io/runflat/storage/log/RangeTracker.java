@@ -156,7 +156,7 @@ final class RangeTracker implements LogRanges {
         coldReader.removeWindows(
                 replacement.segment().baseOffset(), replacement.segment().endOffset());
         log.shard.submitter.submitBarrier(() -> {
-            // Not with the deletions of retention, which a full disk may run before they are durable.
+            // Separate from retention's deletions, which on a full disk may run before their WAL entries are durable.
             log.shard.services.segmentFiles().deleteSegments(unused);
             undurableAbsentOffsets.remove();
             log.notifyListener(PartitionLog.Listener::onDurableAdvanced);
