@@ -83,7 +83,7 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | `ScrubTest` repairs in several steps after a power loss | The same final assertions. Without the index, a scan cannot pass the corrupt bytes, which a repair no longer overwrites |
 | `BrokerRecoveryIT` looks for the log line of the repair instead of the repaired byte | As strict: a repair writes a new file, and the line follows its commit. `CorruptionIT` reads from the repaired replica alone |
 | `DirectoryImage` and `SharedFileTest` no longer expect a `.repair` file | Those are no longer written. `RepairedVersion1Test` reads them |
-| `QuorumReplicationTest` gets its stale term from a restart | As strict: the refusal of a large entry is gone, and a new test commits one |
+| `QuorumReplicationTest` gets its stale term from a restart | **Weakened.** Cluster version 1 still refuses a large entry, and its new test did not check that the next entry of that term is dropped too. It does again |
 | `RepairTest` expects a sequence error for the retry of a lost batch | As strict: one exact result, and the earlier success acknowledged records that no replica had |
 | `DistributionIT` no longer checks the sample files | Stricter: `SecurityPageIT` starts nodes from them and allows no warning. It needs kcat, which CI requires |
 | Random payloads in `TestBroker` and four integration tests | Only the set-up changed: they need files of a certain size. `ModelledLog` alternates both kinds |
@@ -91,4 +91,9 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | `ReassignmentIT` disables demotion; `ProducerExpirationIT` retains no expired row | Both keep the behavior that they test. The new defaults have their own tests |
 | The fault run passes `retries=0` | As strict: that was the default of `--non-idempotent` |
 | The fault run's 3-record producer skips sends above a backlog of 2,000 | A lighter load, with the same checks. See [the experiment](librdkafka-backlog.md): that client cannot catch up on Kafka either |
+| The simulator permits a sequence error for an old retry whose original is deleted | Follows a change of the product, which no longer acknowledges what it cannot compare. The exemption needs five later batches and a deleted original, and `guarantees.md` states it |
+| It permits a replaced leader's own high watermark in a Fetch response | Narrow: only while that replica's epoch is outdated. ListOffsets must still be current, and no promise covers that field |
+| It permits librdkafka without idempotence to overtake batches in flight to a former leader | The client's behavior, which `guarantees.md` now states. The other clients and the idempotent case are checked as before |
+| It checks an acknowledgment without an offset in a recreated topic only at the end | As strict: fe0454a checked implicit acknowledgments only at the end, too |
+| The fault run's `ACK_WITHOUT_TWO_REPLICAS` needs all brokers but one to be down | Substitutes make the old condition wrong. The new topic with a replica on every broker checks outages of any two |
 | The models | The checks of fe0454a keep their invariants. The new rules are behind definitions, apart from the tail join in two models, which only adds states |

@@ -17,3 +17,76 @@ classes, from socket handling to placement.
 | `StorageConfig.createTiny`, which only tests and the simulator call | It stays in the product | `testkit` cannot depend on `storage`, whose tests depend on it |
 
 None of this was expected to change performance, and it was not measured.
+
+## Second review, from commit fe0454a
+
+A model that had written none of the changes compared them with the findings of the design review of fe0454a. It read the new comments, the
+changed tests and the largest classes, and ran scans for cycles, duplicates and unused members. It did not read all new code.
+
+### The earlier findings
+
+| Finding | Now |
+|---|---|
+| One start offset for "deleted" and "not held"; fillers, placeholders and repair in place | Fixed. `ExtentMap` and one replacement serve repair, backfill and compaction. Placeholders remain for version 1, and 14 files name them |
+| Shared WAL files cost much structure | Unchanged, and compressed blocks are a third kind of record in a segment |
+| The Kafka front end and group membership were outside the simulator | Fixed. Ratis, sockets and security still are |
+| Five admission stages that depended on each other | One decision in `AdmissionRules`. The package has about 1,100 lines, because forwarding and the search for stored batches are new. The 50 ms and 2 s heuristics remain, in `RefusalHistory` |
+| Five limiters on a catch-up byte, and nine copies of rate arithmetic | One `BackgroundBudget` with metrics, and one `TokenBucket`. `HandoverPacer` remains |
+| `bench` in the product; `replication` depended on Ratis's module | Fixed |
+| Class cycles of 10 in `storage/log` and 9 in `replication/leader` | Both packages have none |
+| Messages of failed checks without names | Fixed, and the linter checks their format strings |
+| No mutation for `kafka` or `groups`; CI did not check that they apply | Fixed |
+| Three history checkers and fault schedulers; the hand-written codec | Unchanged |
+| "Refuse" instead of the usual "reject" | Unchanged: 449 to 52. Metric names and messages use it, so it stays |
+
+### Changed in this review
+
+| Problem | Change |
+|---|---|
+| `LogState` held the mutations and the stored form | `LogCodec` |
+| `InFlightRequest` also waited for response memory | `ResponseAdmission`, which Produce and Fetch do not allocate |
+| `TopicSetting` held the validators that `BrokerSetting` uses too | `SettingValidator` |
+| "Session" without a qualifier | `ClusterSession` is `ClusterConnection`, and `SessionPartition` is `FetchSessionPartition`. The glossary lists the rest |
+| "Fence" for a broker and for retries | The second went with `RetryFence`. Kafka's own error names remain |
+| About 60 comments, messages and names with everyday words or an unclear subject | Reworded |
+| `BlockWriter.padTo` had no caller | Deleted |
+
+### Open
+
+| Problem | Why it stays |
+|---|---|
+| The period that doubles with each relapse is written in `HealthMonitor`, `ImpairmentHistory` and `ReplicaOutages`, and readmission has a fourth | Their windows and clocks differ, so one class would change behavior. For a slow broker the periods also add up |
+| `ClientSoftware` selects behavior by client library: forwarding, early errors, deferred joins, metadata prompts and refusals during isolation | Each answers a measured client behavior. They are special cases beside the mechanisms, and a renamed or new library gets none |
+| The class cycle in `kafka/network` grew from 4 to 8, and `replication/admission` has one of 4. Those in `kafka/fetch`, `groups/membership`, `replication/follower` and `storage` are unchanged | Each is an owner and its parts. `ClientConnection` (401 lines) is the one to split next: its parts use it to find each other |
+| `LeaderSession` and `FollowerSession` are named after the other end | Their files were being changed for performance. `architecture.md` states the convention |
+| `Rebalancer`, `WalBackedLog`, `Settings`, `LoadOptions` and the simulator's `HistoryChecker` have 356 to 377 lines | Each has one job: a state machine, an interface's implementation, or a list |
+| `PartitionInfo` has 15 positional components, and it and four other records have a shorter constructor | A builder would be safer. The duplicate scan's only literal pairs of note in the product are these |
+| `RepairService`, `RepairRequest` and `RangeRepairer` also serve backfill and readers | The names are too narrow |
+
+The scan for duplicates found 248 pairs of six or more lines with a new side. 234 match only in shape, mostly options and constructors. The
+literal ones in tests are fixtures of up to 20 lines.
+
+### Lines of Java
+
+Moved files count only their edits.
+
+| Module | Product added | Removed | Tests added | Removed |
+|---|---|---|---|---|
+| `bench` | 1,548 | 382 | 13 | 13 |
+| `cli` | 528 | 153 | 149 | 2 |
+| `common` | 412 | 76 | 39 | 0 |
+| `controller` | 2,074 | 158 | 1,224 | 41 |
+| `controller-client` | 892 | 55 | 3 | 3 |
+| `groups` | 216 | 58 | 133 | 4 |
+| `integration-tests` | 0 | 0 | 1,587 | 137 |
+| `kafka` | 3,527 | 922 | 934 | 19 |
+| `local-cluster` | 151 | 93 | 6 | 7 |
+| `metadata` | 642 | 79 | 5 | 3 |
+| `replication` | 5,354 | 1,229 | 1,640 | 98 |
+| `server` | 469 | 51 | 30 | 2 |
+| `simulator` | 3,832 | 1,147 | 86 | 22 |
+| `storage` | 6,328 | 2,238 | 1,829 | 272 |
+| `testkit` | 92 | 8 | 0 | 0 |
+| `transport` | 98 | 22 | 40 | 1 |
+| `workload` | 443 | 231 | 74 | 31 |
+| All | 26,606 | 6,902 | 7,792 | 655 |

@@ -61,10 +61,11 @@ class QuorumReplicationTest {
             TestMember leader = quorum.waitForLeader();
             long term = leader.getLeadership().term();
             leader.appendVersion1Entry(term, "oversized", RatisSettings.MAX_ENTRY_BYTES + (1 << 20));
+            leader.appendEntry(term, "after-refusal", 100);
             waitUntil("the next term", () -> leader.getLeadership().term() > term);
 
             quorum.commitEntries(1);
-            assertThat(leader.getEntries()).doesNotContain("oversized");
+            assertThat(leader.getEntries()).doesNotContain("oversized", "after-refusal");
         }
     }
 

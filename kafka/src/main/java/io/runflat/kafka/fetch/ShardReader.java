@@ -32,7 +32,7 @@ final class ShardReader {
     private final ArrayDeque<Subscription> readyQueue = new ArrayDeque<>();
     private final Runnable resumeTask = this::resumeOperation;
 
-    /** Partitions that the request added, moved or removed. Has the session's owner. */
+    /** Partitions that the request added, moved or removed. Owned by the thread that owns the {@link FetchSession}. */
     private final List<FetchSessionPartition> submittedPartitions = new ArrayList<>();
 
     /** Whether {@code readyQueue} has elements, for other threads. */
