@@ -102,6 +102,29 @@ class AppendOrderTest {
     }
 
     @Test
+    void pausedLeaderDoesNotForwardABatchWhoseRequestHasTimedOut() {
+        useReversingClients();
+        ByteBuf batch = createBatch(1);
+        cluster.isolate(1);
+        cluster.getBroker(1).appendBatch(batch.copy(), 1);
+        cluster.scheduler.runForMs(5);
+        cluster.getBroker(1).process.pause();
+        for (int id : List.of(2, 3)) {
+            cluster.getBroker(id).crash();
+            cluster.getBroker(id).start();
+        }
+        cluster.network.unblockAllLinks();
+        cluster.electLeader(2, List.of(2, 3));
+        cluster.scheduler.runForMs(60_000);
+        assertThat(sendBatch(2, batch).baseOffset).isZero();
+
+        cluster.getBroker(1).process.resume();
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(cluster.getBroker(2).readCommitted()).containsExactly(1L);
+    }
+
+    @Test
     void batchForTheNewLeaderDoesNotOvertakeOneThatIsForwarded() {
         useReversingClients();
         cluster.electLeader(2, List.of(1, 2, 3));

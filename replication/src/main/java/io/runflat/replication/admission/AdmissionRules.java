@@ -90,6 +90,10 @@ public final class AdmissionRules {
                     RecordBatches.getBaseOffset(batch.source, batch.index),
                     Decision.readLogAppendTime(batch.source, batch.index));
         }
+        if (batch.wasAppended && RecordBatches.getBaseOffset(batch.source, batch.index) < log.getStartOffset()) {
+            // The epoch history no longer shows whether the batch was committed.
+            return NOT_LEADER;
+        }
         long classification = log.getProducerHistory().classifyBatch(batch.source, batch.index);
         if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
             return decideRepeatedSequence(batch, classification, leader, earlier);

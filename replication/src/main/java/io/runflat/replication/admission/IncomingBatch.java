@@ -76,6 +76,11 @@ final class IncomingBatch implements AppendCallback {
         return origin != null && origin.reversesRetries() && !identity.isIdempotent();
     }
 
+    /** Unlike the shard's time, {@code monotonicMs} includes the pauses of this broker. */
+    boolean hasTimedOut(long monotonicMs) {
+        return origin != null && monotonicMs - origin.arrivalTimeMs() > timeoutMs;
+    }
+
     boolean isForwarded() {
         return callback instanceof ForwardedAppend;
     }
