@@ -49,13 +49,16 @@ public final class BatchForwarder {
 
     /** Like {@link io.runflat.replication.Partition#append}, for a partition without a local replica. */
     public void redirectBatch(PartitionId partitionId, ByteBuf source, int index, int length, AppendCallback callback) {
-        redirectBatch(new IncomingBatch(partitionId, source, index, length, Integer.MAX_VALUE, callback, shard.getTimeMs()));
+        redirectBatch(
+                new IncomingBatch(partitionId, source, index, length, Integer.MAX_VALUE, callback, shard.getTimeMs()));
     }
 
     void redirectBatch(IncomingBatch batch) {
-        // After a timeout, as in a pause of this broker, the client has retried elsewhere, and this copy would be a duplicate.
+        // After a timeout, as in a pause of this broker, the client has retried elsewhere, and this copy would be a
+        // duplicate.
         boolean isAwaited = !batch.hasTimedOut(shard.getLoop().getClock().getMonotonicMs());
-        BrokerInfo leader = batch.isForwardable() && isAwaited && !batch.overtakesRetry() ? findLeader(batch.partitionId) : null;
+        BrokerInfo leader =
+                batch.isForwardable() && isAwaited && !batch.overtakesRetry() ? findLeader(batch.partitionId) : null;
         if (leader == null) {
             batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RefusalHistory.NO_EPOCH);
             return;

@@ -49,6 +49,9 @@ final class FollowerStreams {
         follower.streamLost = false;
         follower.sessionKind = session.getKind();
         if (session.getKind() != SessionKind.LIVE) {
+            if (follower.catchUpStartMs == ReplicaProgress.NOT_CATCHING_UP) {
+                follower.lag.recordCatchUp(replica.getShard().getTimeMs());
+            }
             follower.catchUpStartMs =
                     Math.min(follower.catchUpStartMs, replica.getShard().getTimeMs());
             listener.requestTick();

@@ -25,6 +25,7 @@ final class LagDetector {
     private long probeTimeMs;
     private long readmissionDelayMs;
     private long readmissionTimeMs;
+    private int catchUpCountSinceRemoval;
 
     LagDetector(long nowMs) {
         probeTimeMs = nowMs;
@@ -63,6 +64,17 @@ final class LagDetector {
         readmissionDelayMs =
                 Math.clamp(wasStable ? 0 : 2 * readmissionDelayMs, MIN_READMISSION_DELAY_MS, MAX_READMISSION_DELAY_MS);
         readmissionTimeMs = nowMs + readmissionDelayMs;
+        catchUpCountSinceRemoval = 0;
+    }
+
+    /**
+     * Called when the follower falls behind the live stream. If that recurs before its readmission, it cannot keep up, and a
+     * skip must not get it admitted: the delay starts again.
+     */
+    void recordCatchUp(long nowMs) {
+        if (!isReadmissionDue(nowMs) && ++catchUpCountSinceRemoval > 1) {
+            readmissionTimeMs = nowMs + readmissionDelayMs;
+        }
     }
 
     boolean isReadmissionDue(long nowMs) {
