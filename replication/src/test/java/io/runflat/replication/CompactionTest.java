@@ -192,6 +192,35 @@ class CompactionTest {
     }
 
     @Test
+    void oldLogIsAdmittedOnlyOnceItIsAsCleanAsTheLeaders() {
+        configureTopic("delete.retention.ms", "3600000");
+        deleteKeyWithoutThird();
+        cluster.unadmittedReplicas = List.of(3);
+        cluster.proposals.clear();
+        // A repair asks no fenced peer.
+        first.fenced = true;
+        second.fenced = true;
+        third.start();
+        cluster.publishImage();
+        cluster.scheduler.runForMs(8_000);
+        assertThat(cluster.proposals).noneMatch(proposal -> proposal.isr().contains(3));
+
+        first.fenced = false;
+        second.fenced = false;
+        cluster.publishImage();
+        assertThat(cluster.waitForProposal().isr()).contains(3);
+
+        assertThat(third.getLog()
+                        .getRanges()
+                        .listHeldRanges()
+                        .getFirst()
+                        .times()
+                        .compaction()
+                        .cleanOffset())
+                .isEqualTo(first.getLog().getRanges().getCleanOffset());
+    }
+
+    @Test
     void refusesAnUncompactedCopyBeforeAPurgedRange() {
         purgeTombstoneWithoutThird();
 

@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
@@ -48,6 +49,7 @@ final class TestCluster implements ControllerChannel {
     List<Integer> isr = List.of(1, 2, 3);
     List<Substitute> substitutes = List.of();
     List<Integer> incompleteReplicas = List.of();
+    List<Integer> unadmittedReplicas = List.of();
     /** Further partitions have the same state as the first. */
     int partitionCount = 1;
 
@@ -152,7 +154,11 @@ final class TestCluster implements ControllerChannel {
         brokers.forEach(broker -> brokerInfos.put(broker.id, broker.createInfo()));
         PartitionInfo partition = new PartitionInfo(
                 replicas,
-                replicas.stream().map(id -> getBroker(id).directory.getId()).toList(),
+                replicas.stream()
+                        .map(id -> unadmittedReplicas.contains(id)
+                                ? DirectoryId.NONE
+                                : getBroker(id).directory.getId())
+                        .toList(),
                 targetReplicas,
                 isr,
                 leader,

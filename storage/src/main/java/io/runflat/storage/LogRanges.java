@@ -56,6 +56,18 @@ public interface LogRanges {
      */
     boolean admitRange(OffsetRange range, CompactionState compaction);
 
+    /** The offset up to which all held ranges are clean, or 0 without any. */
+    default long getCleanOffset() {
+        return listHeldRanges().stream()
+                .mapToLong(held ->
+                        held.times().compaction().getCleanOffset(held.range().startOffset()))
+                .min()
+                .orElse(0);
+    }
+
+    /** Whether a crash could undo a replacement. */
+    boolean hasUndurableReplacement();
+
     /** The offset below which this log, or a peer that it knows of, may lack tombstones. */
     long getPurgeOffset();
 

@@ -10,6 +10,7 @@ import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class Follower {
 
     /** How much later than its leader a follower is assumed to apply an election, at most. */
     private static final long ELECTION_DELAY_MS = 200;
+
+    /** The leader's clean offset can fall, when it backfills or repairs from a less compacted peer. */
+    private static final long CLEAN_OFFSET_REFRESH_MS = 5_000;
 
     private static final LogSnapshot EMPTY_LOG = LogSnapshot.createEmpty(LogPosition.EMPTY);
 
@@ -39,6 +43,7 @@ public final class Follower {
     private long subscribeTimeMs;
     private long electionDeadlineMs;
     private boolean stopped;
+    private boolean admissionDeferred;
 
     public Follower(ReplicaState replica, LeaderSessions sessions, Runnable onAbsentRange) {
         this.onAbsentRange = onAbsentRange;
@@ -175,6 +180,29 @@ public final class Follower {
         subscribe(getPreferredSession());
     }
 
+    /**
+     * No purge has waited for a log that is not admitted, and another follower may have purged before the leader. So such a log
+     * must be as clean as the leader's.
+     */
+    void onCompactionOffsets(long purgeOffset, long cleanOffset) {
+        LogRanges ranges = log.getRanges();
+        ranges.setPeerPurgeOffset(Math.max(purgeOffset, replica.isAdmitted() ? ranges.getPurgeOffset() : cleanOffset));
+    }
+
+    /** Only the leader's message marks a range as stale, so it must be durably replaced before this replica can win an election. */
+    boolean isAdmissionDeferred() {
+        LogRanges ranges = log.getRanges();
+        boolean wasDeferred = admissionDeferred;
+        admissionDeferred = (ranges.findStaleRange(0) != null || (wasDeferred && ranges.hasUndurableReplacement()))
+                && !replica.isAdmitted();
+        if (admissionDeferred && !wasDeferred) {
+            CodeProbes.recordHit("replication.stale_admission_deferred");
+            subscribeTimeMs = shard.getTimeMs() + CLEAN_OFFSET_REFRESH_MS;
+            subscribeTask.activate();
+        }
+        return admissionDeferred;
+    }
+
     private void resetLog(LogSnapshot snapshot) {
         CodeProbes.recordHit("replication.log_reset");
         log.resetTo(snapshot);
@@ -251,10 +279,15 @@ public final class Follower {
     }
 
     private boolean onTick() {
+        if (stream != null && admissionDeferred && shard.getTimeMs() >= subscribeTimeMs) {
+            unsubscribe();
+            subscribe(getPreferredSession());
+            subscribeTimeMs = shard.getTimeMs() + CLEAN_OFFSET_REFRESH_MS;
+        }
         if (stream == null && shard.getTimeMs() >= subscribeTimeMs) {
             subscribe(getPreferredSession());
         }
-        return stream == null && !stopped;
+        return (stream == null || admissionDeferred) && !stopped;
     }
 
     private SessionKind getPreferredSession() {

@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
-import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.PartitionLog;
 
@@ -99,11 +98,6 @@ final class InboundStream {
         }
     }
 
-    void onPurgeOffset(long purgeOffset) {
-        LogRanges ranges = replica.getLog().getRanges();
-        ranges.setPeerPurgeOffset(Math.max(ranges.getPurgeOffset(), purgeOffset));
-    }
-
     void onLogStart(long leaderStartOffset) {
         long startOffset = Math.clamp(leaderStartOffset, 0, replica.getLog().getCommittedOffset());
         replica.getLog().advanceStartOffset(startOffset, () -> {
@@ -140,7 +134,9 @@ final class InboundStream {
                 streamId,
                 replica.getInfo().partitionEpoch(),
                 log.getEndEpoch() == leaderEpoch ? log.getEndOffset() : BEFORE_MARKER,
-                log.getDurableEpoch() == leaderEpoch ? log.getDurableOffset() : BEFORE_MARKER,
+                log.getDurableEpoch() == leaderEpoch && !follower.isAdmissionDeferred()
+                        ? log.getDurableOffset()
+                        : BEFORE_MARKER,
                 replica.isComplete());
         if (durableStartOffset > reportedStartOffset) {
             reportedStartOffset = durableStartOffset;

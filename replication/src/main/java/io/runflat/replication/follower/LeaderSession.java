@@ -213,10 +213,10 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     }
 
     @Override
-    public void onPurgeOffset(long streamId, long purgeOffset) {
+    public void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset) {
         InboundStream stream = streams.get(streamId);
         if (stream != null) {
-            stream.onPurgeOffset(purgeOffset);
+            stream.getFollower().onCompactionOffsets(purgeOffset, cleanOffset);
         }
     }
 

@@ -11,6 +11,7 @@ import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
@@ -176,9 +177,9 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
                 return;
             }
             // Before any data, so that a follower with stale ranges never reports that it is complete.
-            long purgeOffset = log.getRanges().getPurgeOffset();
-            if (purgeOffset > 0) {
-                LeaderMessages.writePurgeOffset(message, id, purgeOffset);
+            LogRanges ranges = log.getRanges();
+            if (replica.getTopic().config().isCompacted() || ranges.getCompactedEndOffset() > 0) {
+                LeaderMessages.writeCompactionOffsets(message, id, ranges.getPurgeOffset(), ranges.getCleanOffset());
             }
         }
         if (!writeSnapshotIfNeeded(message)) {

@@ -18,7 +18,7 @@ public final class LeaderMessages {
     private static final byte CLOSED = 5;
     private static final byte SNAPSHOT_PIECE = 6;
     private static final byte SKIP = 7;
-    private static final byte PURGE_OFFSET = 8;
+    private static final byte COMPACTION_OFFSETS = 8;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -37,8 +37,10 @@ public final class LeaderMessages {
 
         void onLogStart(long streamId, long startOffset);
 
-        /** Since version 2. Compaction may have removed the tombstones below {@code purgeOffset}. */
-        void onPurgeOffset(long streamId, long purgeOffset);
+        /** Since version 2. The leader knows that tombstones below {@code purgeOffset} are removed. No replica has removed any at or
+         * above the leader's {@code cleanOffset}.
+         */
+        void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset);
 
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
         void onDiverged(long streamId, LogPosition epochEnd);
@@ -87,8 +89,10 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
 
-    public static void writePurgeOffset(ByteBuf message, long streamId, long purgeOffset) {
-        Fields.writeEntryHeader(message, PURGE_OFFSET, streamId).writeLong(purgeOffset);
+    public static void writeCompactionOffsets(ByteBuf message, long streamId, long purgeOffset, long cleanOffset) {
+        Fields.writeEntryHeader(message, COMPACTION_OFFSETS, streamId)
+                .writeLong(purgeOffset)
+                .writeLong(cleanOffset);
     }
 
     public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
@@ -116,7 +120,8 @@ public final class LeaderMessages {
                 }
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
-                case PURGE_OFFSET -> handler.onPurgeOffset(streamId, Fields.readLong(message));
+                case COMPACTION_OFFSETS ->
+                    handler.onCompactionOffsets(streamId, Fields.readLong(message), Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {
                     Fields.requireBytes(message, Byte.BYTES);

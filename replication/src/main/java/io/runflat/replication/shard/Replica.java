@@ -78,6 +78,7 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     void applyTopic(TopicInfo topic) {
         PartitionInfo previous = state.getInfo();
+        boolean wasAdmitted = state.isAdmitted();
         TopicConfig previousConfig = state.getTopic().config();
         state.setTopic(topic);
         if (!topic.config().equals(previousConfig)) {
@@ -87,8 +88,8 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (info.partitionEpoch() == previous.partitionEpoch()) {
             return;
         }
-        if (info.forcedElectionEpoch() != previous.forcedElectionEpoch()) {
-            // The peer that had removed tombstones may be gone with its data.
+        if (info.forcedElectionEpoch() != previous.forcedElectionEpoch() || (!wasAdmitted && state.isAdmitted())) {
+            // A forced election may have discarded the peer that purged. An admitted log has no stale range.
             log.getRanges().setPeerPurgeOffset(0);
         }
         if (info.leaderEpoch() != previous.leaderEpoch()) {

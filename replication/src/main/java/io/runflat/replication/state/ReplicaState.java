@@ -100,6 +100,12 @@ public final class ReplicaState {
                 && log.getRanges().findStaleRange(0) == null;
     }
 
+    /** Returns whether the metadata counts this log as a copy. An old disk and a replica that was added again are not admitted. */
+    public boolean isAdmitted() {
+        return info.replicas().contains(shard.getBrokerId())
+                && info.getDirectoryId(shard.getBrokerId()).equals(directory.getId());
+    }
+
     /** A leader backfills even as a temporary substitute, since consumers read from it. */
     public boolean shouldBackfill() {
         return info.leader() == shard.getBrokerId() || info.shouldBackfill(shard.getBrokerId());

@@ -133,6 +133,11 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
+    public boolean hasUndurableReplacement() {
+        return !undurableAbsentOffsets.isEmpty();
+    }
+
+    @Override
     public long getPurgeOffset() {
         return purgeGuard.getPurgeOffset();
     }
