@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,19 @@ class SlicedReplicaChangeTest {
         cluster.publishImage();
 
         assertThat(List.of(1, 2, 3)).map(this::countLogs).containsOnly(0);
+    }
+
+    @Test
+    void followerThatHasNotOpenedANewReplicaStaysInTheIsrUntilARecordWaits() {
+        cluster.partitionCount = 2;
+        cluster.publishImage(1, 2);
+        cluster.scheduler.runForMs(5_000);
+        assertThat(cluster.proposals).isEmpty();
+
+        cluster.getBroker(1).selectPartition(1);
+        cluster.getBroker(1).append(7);
+        cluster.scheduler.runForMs(100);
+        assertThat(cluster.proposals).first().extracting(Proposal::isr).isEqualTo(List.of(1, 2));
     }
 
     private int countLogs(int brokerId) {

@@ -152,13 +152,17 @@ final class FollowerStreams {
         OutboundStream stream = findStream(follower);
         FollowerSession session = stream != null ? stream.getSession() : findSilentSession(follower);
         long silenceMs = 0;
-        long timeoutMs =
-                follower.subscription == null ? LagDetector.SUBSCRIPTION_TIMEOUT_MS : LagDetector.BASE_TIMEOUT_MS;
+        long timeoutMs = follower.subscription == null ? getSubscriptionTimeoutMs() : LagDetector.BASE_TIMEOUT_MS;
         if (session != null) {
             silenceMs = session.getSilenceMs();
             timeoutMs = session.getLagTimeoutMs();
         }
         follower.lag.updateStatus(nowMs, follower.receivedOffset, log.getEndOffset(), silenceMs, timeoutMs);
+    }
+
+    private long getSubscriptionTimeoutMs() {
+        boolean isNewPartition = leaderEpoch == 0 && log.getEndOffset() == 0;
+        return isNewPartition ? LagDetector.CREATION_TIMEOUT_MS : LagDetector.SUBSCRIPTION_TIMEOUT_MS;
     }
 
     /** A follower that has timed out on the session of other partitions gets no further time to subscribe to this one. */

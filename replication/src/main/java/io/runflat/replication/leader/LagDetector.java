@@ -5,6 +5,9 @@ final class LagDetector {
     static final long BASE_TIMEOUT_MS = 250;
     /** A follower subscribes only after it has applied the election, which can take longer than a round trip. */
     static final long SUBSCRIPTION_TIMEOUT_MS = 1_000;
+    /** The same for a new partition without records. Brokers open the replicas of a large topic over several seconds. */
+    static final long CREATION_TIMEOUT_MS = 10_000;
+
     /** How much longer than the timeout a follower that cannot be removed may lag before writes are refused. */
     static final long UNAVAILABLE_DELAY_MS = 750;
 
