@@ -55,7 +55,7 @@ public final class ProducedBatch {
         attemptCount++;
     }
 
-    /** No broker could influence the order of the retry: the connection was closing, or the client had left for another leader. */
+    /** The retry is outside the promise of handovers: the connection was closing, the topic was new, or the client had changed the leader. */
     public void permitOvertaking() {
         mayBeOvertaken = true;
     }

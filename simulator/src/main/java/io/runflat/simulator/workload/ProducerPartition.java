@@ -170,6 +170,10 @@ final class ProducerPartition {
                 && !leaderHistory.hasLedWithin(attempt.brokerId(), MIN_LEADER_HINT_PERIOD_MS)) {
             batch.permitOvertaking();
         }
+        if (error == Errors.UNKNOWN_TOPIC_ID || error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+            // The client has learned of a new topic before its leader has.
+            batch.permitOvertaking();
+        }
         boolean oldest = batch.equals(unacknowledged.getFirst());
         if (policy == ClientPolicy.FRANZ_GO && !oldest) {
             // franz-go ignores every result behind a failed batch, and sends those batches again.
