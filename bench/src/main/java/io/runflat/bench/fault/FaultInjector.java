@@ -13,9 +13,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.concurrent.TimeUnit;
+import io.runflat.workload.latency.RunClock;
 
 /** Applies faults and ends them. Thread-safe; a fault waits for an earlier one on the same node to end. */
 final class FaultInjector {
+    private static final long SLOW_CPU_PERIOD_MS = 100;
+    private static final List<Integer> SLOW_CPU_PAUSES_MS = List.of(80);
+    private static final long SHORT_PAUSE_PERIOD_MS = 650;
+    private static final List<Integer> SHORT_PAUSES_MS = List.of(100, 200, 125, 175, 150);
+
     private final LocalCluster cluster;
     private final DiskFaults disks;
     private final FileCorrupter corrupter;
@@ -56,9 +64,7 @@ final class FaultInjector {
             Future<?> probe = brokerIds.isEmpty()
                     ? Tasks.startTask("control-probe", () -> probeControllers(window))
                     : CompletableFuture.completedFuture(null);
-            if (fault.kind() != FaultKind.COLD_CACHE) {
-                Waits.sleepFor(fault.length());
-            }
+            sustainFault(fault);
             endFault(fault);
             context.windows().startRecovery(window, context.clock().getNowNs());
             Tasks.joinTask(probe);
@@ -79,6 +85,7 @@ final class FaultInjector {
             case KILL, WIPE -> cluster.killNodes(nodeIds);
             case STOP -> nodeIds.forEach(cluster::stopNode);
             case PAUSE -> nodeIds.forEach(cluster::pauseNode);
+            case SLOW_CPU, SHORT_PAUSES -> {}
             case OLD_DISK -> {
                 cluster.killNodes(nodeIds);
                 nodeIds.forEach(cluster::saveDisk);
@@ -93,11 +100,35 @@ final class FaultInjector {
         }
     }
 
+    private void sustainFault(Fault fault) {
+        switch (fault.kind()) {
+            case COLD_CACHE -> {}
+            case SLOW_CPU -> repeatPauses(fault, SLOW_CPU_PERIOD_MS, SLOW_CPU_PAUSES_MS);
+            case SHORT_PAUSES -> repeatPauses(fault, SHORT_PAUSE_PERIOD_MS, SHORT_PAUSES_MS);
+            default -> Waits.sleepFor(fault.length());
+        }
+    }
+
+    /** Starts a pause every {@code periodMs}, and cycles through {@code pausesMs} for its length. */
+    private void repeatPauses(Fault fault, long periodMs, List<Integer> pausesMs) {
+        RunClock clock = context.clock();
+        long startNs = clock.getNowNs();
+        long lengthMs = fault.length().toMillis();
+        LongConsumer sleepUntilMs =
+                elapsedMs -> clock.sleepUntil(startNs + TimeUnit.MILLISECONDS.toNanos(Math.min(elapsedMs, lengthMs)));
+        for (int index = 0; index * periodMs < lengthMs; index++) {
+            fault.nodeIds().forEach(cluster::pauseNode);
+            sleepUntilMs.accept(index * periodMs + pausesMs.get(index % pausesMs.size()));
+            fault.nodeIds().forEach(cluster::resumeNode);
+            sleepUntilMs.accept((index + 1) * periodMs);
+        }
+    }
+
     private void endFault(Fault fault) {
         List<Integer> nodeIds = fault.nodeIds();
         switch (fault.kind()) {
             case KILL, STOP -> cluster.startNodes(nodeIds);
-            case PAUSE -> nodeIds.forEach(cluster::resumeNode);
+            case PAUSE, SLOW_CPU, SHORT_PAUSES -> nodeIds.forEach(cluster::resumeNode);
             case WIPE -> {
                 nodeIds.forEach(cluster::wipeDisk);
                 cluster.startNodes(nodeIds);

@@ -9,6 +9,10 @@ public enum FaultKind {
     KILL(false),
     STOP(false),
     PAUSE(false),
+    /** Lets the process run for a fifth of the time. */
+    SLOW_CPU(false),
+    /** Pauses the process for 100 to 200 ms, about twice a second. */
+    SHORT_PAUSES(false),
     WIPE(false),
     /** Copies the data directory, lets the node run on for the fault's length, and restores the copy. */
     OLD_DISK(false),
@@ -48,7 +52,12 @@ public enum FaultKind {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    boolean isCorruption() {
+    /** The other kinds are drawn only if {@code --fault-kinds} names them. */
+    boolean isDrawnByDefault() {
+        return !isCorruption() && this != SLOW_CPU && this != SHORT_PAUSES;
+    }
+
+    private boolean isCorruption() {
         return this == CORRUPT_WAL || this == CORRUPT_CHECKPOINT || this == CORRUPT_SEGMENTS;
     }
 

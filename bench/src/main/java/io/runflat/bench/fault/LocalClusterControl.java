@@ -102,7 +102,7 @@ public final class LocalClusterControl extends LocalClusterMonitor {
         }
         List<FaultKind> kinds = kindNames.isEmpty()
                 ? Arrays.stream(FaultKind.values())
-                        .filter(kind -> kind.isAvailable(disks) && !kind.isCorruption())
+                        .filter(kind -> kind.isAvailable(disks) && kind.isDrawnByDefault())
                         .toList()
                 : kindNames.stream().map(this::resolveKind).toList();
         return new RandomFaults(
