@@ -6,6 +6,7 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.Impairment;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.Substitute.Role;
 import io.runflat.replication.TestBroker.AppendResult;
@@ -121,6 +122,21 @@ class TailJoinTest {
         first.crash();
         second.crash();
         assertThat(third.readCommitted()).isEqualTo(VALUES);
+    }
+
+    @Test
+    void replicaWithSlowNetworkFollowsOnlyWhileASlotIsEmpty() {
+        admitSubstitute();
+        third.impairment = Impairment.SLOW_NETWORK;
+        third.start();
+        cluster.publishImage();
+        cluster.scheduler.runForMs(3_000);
+        assertThat(third.getLog().getEndOffset()).isEqualTo(KEPT_COUNT);
+
+        second.crash();
+        cluster.commitIsr(1, 4);
+
+        cluster.waitForCatchUp(3);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.Impairment;
 import io.runflat.replication.compaction.CompactionWorker;
 import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.storage.DataDirectory;
@@ -45,6 +46,7 @@ final class TestBroker {
     DataDirectory directory;
     long epoch;
     boolean fenced;
+    Impairment impairment;
     /** Applies from the next start. */
     long maxCatchUpBytes = ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES;
 
@@ -138,7 +140,7 @@ final class TestBroker {
     BrokerInfo createInfo() {
         List<BrokerInfo.Directory> directories =
                 List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, 0, null));
-        return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false);
+        return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false, impairment);
     }
 
     void applyImage(ClusterImage image) {

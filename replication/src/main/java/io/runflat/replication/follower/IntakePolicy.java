@@ -1,11 +1,15 @@
 package io.runflat.replication.follower;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.CodeProbes;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.Impairment;
+import io.runflat.replication.state.ShardContext;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogStore;
 
-/** Decides whether a follower takes data, from its directory's health and memory and from what the ISR needs. */
+/** Decides whether a follower takes data, from its directory's health and memory, its broker's network, and what the ISR needs. */
 final class IntakePolicy {
     private final ReplicaState replica;
     private boolean inIsr;
@@ -32,6 +36,10 @@ final class IntakePolicy {
     boolean shouldFollow() {
         if (inIsr) {
             return true;
+        }
+        if (shouldKeepLinkIdle()) {
+            CodeProbes.recordHit("replication.slow_link_kept_idle");
+            return false;
         }
         DirectoryHealth health = replica.getDirectory().getHealth();
         return health == DirectoryHealth.HEALTHY
@@ -69,6 +77,20 @@ final class IntakePolicy {
                 && (hasCapacity(refusedBatchBytes)
                         || hasUncommittedData()
                         || ((inIsr || isBlockingCommit()) && refusedBatchBytes == 0));
+    }
+
+    /**
+     * Replication can saturate a slow link, and then the broker's heartbeats and its last responses to clients are lost. So
+     * a broker that is demoted for its network takes no data while other replicas fill every slot of the ISR.
+     */
+    private boolean shouldKeepLinkIdle() {
+        ShardContext shard = replica.getShard();
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        PartitionInfo info = replica.getInfo();
+        return broker != null
+                && (broker.impairment() == Impairment.SLOW_NETWORK || broker.impairment() == Impairment.UNREACHABLE_PEERS)
+                && info.replicas().stream().allMatch(id -> info.findSlotIsrMember(id) != PartitionInfo.NO_BROKER)
+                && !info.canAdmit(broker, replica.getDirectory().getId(), shard::findBroker);
     }
 
     private boolean hasCapacity(int batchBytes) {
