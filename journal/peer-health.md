@@ -32,7 +32,7 @@ that admitted a degraded disk only when needed became one rule for all condition
 | A starved broker counted its buckets in ticks, and a delay had to last 2 s | Buckets of real time, and 1.5 s | A fifth of the CPU: 3.0 s, then 2.0 s. Pauses: 3.0 s, then 2.4 s. Delay and loss: 2.3 s, then 1.7 s |
 | A recovered broker held the only slot for its 20 s | It makes room after 3 s | |
 
-[Broker health](../docs/broker-health.md#measured) has the latencies. After the demotion, the backlog of the slow broker's consumers takes
+[Slow brokers](slow-brokers.md) has the latencies. After the demotion, the backlog of the slow broker's consumers takes
 another 3 to 4 s to drain, because their responses are still in its queue. The partitions that it does not hold were sometimes slower than
 without a fault. The guess is the load of the substitutes; it was not traced.
 

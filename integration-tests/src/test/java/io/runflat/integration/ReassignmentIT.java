@@ -49,7 +49,6 @@ class ReassignmentIT {
     static void startCluster() {
         cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 4, 1)
                 .setProperty(Node::isBroker, "offsets.topic.num.partitions", "4"));
-        TestCluster.disableSlowBrokerDemotion(cluster);
         clients = new JavaClients(cluster.getBootstrapServers());
         admin = clients.createAdmin();
         commands = new OperatorCommands(directory, cluster);

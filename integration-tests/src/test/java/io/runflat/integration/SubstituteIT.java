@@ -168,7 +168,6 @@ class SubstituteIT {
 
     private void startCluster(ClusterOptions options) {
         cluster = LocalCluster.startCluster(options);
-        TestCluster.disableSlowBrokerDemotion(cluster);
         clients = new JavaClients(cluster.getBootstrapServers());
         commands = new OperatorCommands(directory, cluster);
     }

@@ -34,20 +34,6 @@ final class TestCluster {
         return options;
     }
 
-    /** On a busy machine a starved broker would be demoted and substituted, which changes what a test of placement sees. */
-    static void disableSlowBrokerDemotion(LocalCluster cluster) {
-        ConfigEntry entry = new ConfigEntry("slow.broker.min.delay.ms", "3600000");
-        try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
-            admin.incrementalAlterConfigs(Map.of(
-                            new ConfigResource(ConfigResource.Type.BROKER, ""),
-                            List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
-        }
-    }
-
     static void assertNoNodeHasCrashed(LocalCluster cluster) throws IOException {
         for (Node node : cluster.getNodes()) {
             assertThat(Files.readString(node.getLogFile()))

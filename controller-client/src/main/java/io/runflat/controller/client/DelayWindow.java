@@ -14,17 +14,16 @@ final class DelayWindow {
     /** A delay is sustained if each of these buckets has it. */
     private static final int SUSTAINED_BUCKET_COUNT = 3;
 
+    /** The completed buckets, newest first. */
     private final long[] peaksNanos = new long[BUCKET_COUNT];
-    private final long[] meansNanos = new long[SUSTAINED_BUCKET_COUNT];
-    private final long[] recentPeaksNanos = new long[RECENT_BUCKET_COUNT];
+
+    private final long[] meansNanos = new long[RECENT_BUCKET_COUNT];
     private long bucketStartMs;
-    private long bucketIndex;
     private long lastMeanNanos;
     private long lastMeanTimeMs;
     private long peakNanos;
     private long sumNanos;
     private int sampleCount;
-    private Delay delay = Delay.NONE;
 
     DelayWindow(long nowMs) {
         this.bucketStartMs = nowMs;
@@ -42,32 +41,42 @@ final class DelayWindow {
             return;
         }
         bucketStartMs = nowMs;
-        peaksNanos[(int) (bucketIndex % BUCKET_COUNT)] = peakNanos;
+        pushValue(peaksNanos, peakNanos);
         // A delay above the bucket's length leaves buckets without a sample. They repeat the last mean, for that long.
         if (sampleCount > 0) {
             lastMeanNanos = sumNanos / sampleCount;
             lastMeanTimeMs = nowMs;
         }
         boolean isMeanCurrent = nowMs - lastMeanTimeMs <= lastMeanNanos / 1_000_000 + BUCKET_MS;
-        meansNanos[(int) (bucketIndex % SUSTAINED_BUCKET_COUNT)] = isMeanCurrent ? lastMeanNanos : 0;
-        recentPeaksNanos[(int) (bucketIndex % RECENT_BUCKET_COUNT)] = peakNanos;
-        bucketIndex++;
+        pushValue(meansNanos, isMeanCurrent ? lastMeanNanos : 0);
         peakNanos = 0;
         sumNanos = 0;
         sampleCount = 0;
-        delay = new Delay(
-                selectMs(meansNanos, 0),
-                selectMs(peaksNanos, BUCKET_COUNT - RECURRENCE_COUNT),
-                selectMs(recentPeaksNanos, RECENT_BUCKET_COUNT - 1));
     }
 
     synchronized Delay getDelay() {
-        return delay;
+        return new Delay(
+                selectHighestMs(meansNanos, SUSTAINED_BUCKET_COUNT, SUSTAINED_BUCKET_COUNT),
+                Math.min(
+                        selectHighestMs(peaksNanos, BUCKET_COUNT, RECURRENCE_COUNT),
+                        selectHighestMs(peaksNanos, RECENT_BUCKET_COUNT, 1)),
+                selectHighestMs(meansNanos, RECENT_BUCKET_COUNT, 1),
+                Math.max(selectHighestMs(peaksNanos, BUCKET_COUNT, 1), convertToMs(peakNanos)));
     }
 
-    private static int selectMs(long[] valuesNanos, int rank) {
-        long[] sorted = valuesNanos.clone();
+    private static void pushValue(long[] values, long newestValue) {
+        System.arraycopy(values, 0, values, 1, values.length - 1);
+        values[0] = newestValue;
+    }
+
+    /** Selects among the newest {@code bucketCount} values. A {@code rank} of 1 is their maximum. */
+    private static int selectHighestMs(long[] valuesNanos, int bucketCount, int rank) {
+        long[] sorted = Arrays.copyOf(valuesNanos, bucketCount);
         Arrays.sort(sorted);
-        return Math.clamp(sorted[rank] / 1_000_000, 0, Integer.MAX_VALUE);
+        return convertToMs(sorted[bucketCount - rank]);
+    }
+
+    private static int convertToMs(long nanos) {
+        return Math.clamp(nanos / 1_000_000, 0, Integer.MAX_VALUE);
     }
 }

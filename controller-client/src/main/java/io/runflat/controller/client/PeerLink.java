@@ -74,7 +74,8 @@ final class PeerLink implements ControllerLink.Listener {
 
     /** Peaks of the replication delay do not count, because one expensive client request causes them too. */
     HealthReport.Peer createReport() {
-        Delay replication = new Delay(replicationDelays.getDelay().sustainedMs(), 0, 0);
+        Delay measured = replicationDelays.getDelay();
+        Delay replication = new Delay(measured.sustainedMs(), 0, measured.maxMeanMs(), 0);
         return new HealthReport.Peer(peer.id(), probeDelays.getDelay().computeMaximum(replication), isUnreachable());
     }
 

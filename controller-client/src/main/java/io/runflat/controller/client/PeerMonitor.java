@@ -33,9 +33,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
-    private static final long PROBE_INTERVAL_MS = 25;
+    /** At this rate, a packet loss of 3% hits a link three times well within 5 s. */
+    private static final long PROBE_INTERVAL_MS = 15;
+
     private static final long PEER_UPDATE_INTERVAL_MS = 500;
-    private static final int MAX_PROBES_PER_INTERVAL = 8;
+    private static final int MAX_PROBES_PER_INTERVAL = 5;
 
     /** A broker that resumes after a pause gets this long to renew its lease. */
     private static final long ISOLATION_DELAY_MS = 600;

@@ -11,17 +11,19 @@ import java.util.List;
 public record HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
     /**
      * @param sustainedMs the mean delay, if that has lasted for 1.5 s
-     * @param recurringMs a peak that occurred at least three times in 6 s, so that one pause does not count
-     * @param recentPeakMs the highest delay of the last 2 s
+     * @param recurringMs a peak that occurred at least three times in 6 s and once in the last 2 s, so that one pause does
+     *     not count
+     * @param maxMeanMs the highest mean delay of the last 2 s
+     * @param maxPeakMs the highest delay of the last 6 s
      */
-    public record Delay(int sustainedMs, int recurringMs, int recentPeakMs) {
-        public static final Delay NONE = new Delay(0, 0, 0);
+    public record Delay(int sustainedMs, int recurringMs, int maxMeanMs, int maxPeakMs) {
+        public static final Delay NONE = new Delay(0, 0, 0, 0);
 
         public Delay computeMaximum(Delay other) {
             return new Delay(
                     Math.max(sustainedMs, other.sustainedMs),
                     Math.max(recurringMs, other.recurringMs),
-                    Math.max(recentPeakMs, other.recentPeakMs));
+                    Math.max(maxMeanMs, other.maxMeanMs), Math.max(maxPeakMs, other.maxPeakMs));
         }
     }
 

@@ -23,9 +23,15 @@ final class ClusterHealth {
     private static final int STARVATION_DELAY_MS = 25;
     private static final int BUSY_LOOP_PERCENT = 50;
     private static final int SATURATED_LOOP_PERCENT = 85;
+    /** The substitutes and leaderships of a demoted broker go to its neighbors in the placement ring. */
+    private static final int MAX_SUCCESSOR_COUNT = 4;
 
-    /** {@code delayMs} orders outliers by severity. */
-    record Outlier(int brokerId, Impairment impairment, int delayMs, String description) {}
+    /**
+     * @param delayMs orders outliers by severity
+     * @param isConclusive whether the delay also stands out from the others' maxima. A delay that all brokers share begins
+     *     and ends at different times in their reports, and a shared packet loss recurs on some links first.
+     */
+    record Outlier(int brokerId, Impairment impairment, int delayMs, boolean isConclusive, String description) {}
 
     private record Link(int lowerId, int higherId) {
         static Link create(int brokerId, int peerId) {
@@ -83,13 +89,22 @@ final class ClusterHealth {
         if (!hasComparableLinks(brokerId)) {
             Delay usual = computeMedian(
                     others.stream().map(HealthReport::schedulingDelay).toList());
-            return isOutlier(brokerId, report.schedulingDelay(), usual)
-                    ? createOutlier(brokerId, Impairment.SLOW_PROCESS, report.schedulingDelay(), usual)
-                    : null;
+            return compareDelays(brokerId, Impairment.SLOW_PROCESS, report.schedulingDelay(), usual);
         }
         boolean isOverloaded = report.loopUsagePercent()
                 >= Math.clamp(usualPercent * 3L / 2, BUSY_LOOP_PERCENT, SATURATED_LOOP_PERCENT);
         return isOverloaded ? null : findLinkOutlier(brokerId, report.schedulingDelay());
+    }
+
+    /** Returns whether the others can take the outlier's load, or its delay is as high as their overload would cause. */
+    boolean isDemotionUseful(Outlier outlier) {
+        double otherPercent = reports.entrySet().stream()
+                .filter(entry -> entry.getKey() != outlier.brokerId())
+                .mapToInt(entry -> entry.getValue().loopUsagePercent())
+                .average()
+                .orElseThrow();
+        double addedPercent = otherPercent / Math.min(reports.size() - 1, MAX_SUCCESSOR_COUNT);
+        return otherPercent + addedPercent < SATURATED_LOOP_PERCENT || outlier.delayMs() >= OVERLOAD_DELAY_MS;
     }
 
     /** Returns whether half of the brokers, and at least two, wait for a CPU. Their order by delay is then random. */
@@ -118,41 +133,38 @@ final class ClusterHealth {
                         .map(Map.Entry::getValue)
                         .toList());
         Delay delay = computeMedian(ownDelays);
-        if (!isOutlier(brokerId, delay, usualDelay)) {
+        // The peers can report a third pause before the broker itself does.
+        boolean isPaused = 2L * schedulingDelay.maxPeakMs() >= Math.max(delay.sustainedMs(), delay.recurringMs());
+        return compareDelays(brokerId, isPaused ? Impairment.SLOW_PROCESS : Impairment.SLOW_NETWORK, delay, usualDelay);
+    }
+
+    private @Nullable Outlier compareDelays(int brokerId, Impairment impairment, Delay delay, Delay usual) {
+        long minDelayMs = getMinDelayMs.applyAsInt(brokerId);
+        if (!isStandingOut(delay, usual.sustainedMs(), usual.recurringMs(), minDelayMs)) {
             return null;
         }
-        // The peers can report a third pause before the broker itself does.
-        boolean isPaused = 2L * schedulingDelay.recentPeakMs() >= Math.max(delay.sustainedMs(), delay.recurringMs());
-        return createOutlier(brokerId, isPaused ? Impairment.SLOW_PROCESS : Impairment.SLOW_NETWORK, delay, usualDelay);
-    }
-
-    private boolean isOutlier(int brokerId, Delay delay, Delay usual) {
-        long minDelayMs = getMinDelayMs.applyAsInt(brokerId);
-        long marginMs = Math.max(minDelayMs, Math.max(usual.sustainedMs(), usual.recurringMs() / 2));
-        boolean isSustained = delay.sustainedMs() >= usual.sustainedMs() + marginMs;
-        // A cause that all links share, such as packet loss, can recur on some of them first.
-        boolean isRecurring =
-                delay.recurringMs() >= Math.max(usual.recurringMs() + 3 * minDelayMs, 3L * usual.recurringMs())
-                        && delay.recurringMs() >= usual.recentPeakMs() * 3L / 2;
-        return (isSustained && usual.sustainedMs() < OVERLOAD_DELAY_MS)
-                || (isRecurring && usual.recurringMs() < OVERLOAD_DELAY_MS);
-    }
-
-    private static Outlier createOutlier(int brokerId, Impairment impairment, Delay delay, Delay usual) {
         return new Outlier(
                 brokerId,
                 impairment,
                 Math.max(delay.sustainedMs(), delay.recurringMs()),
+                isStandingOut(delay, usual.maxMeanMs(), Math.max(usual.recurringMs(), usual.maxPeakMs() / 2), minDelayMs),
                 "its delay is " + delay.sustainedMs() + " ms with peaks of " + delay.recurringMs()
-                        + " ms, and that of the others is " + usual.sustainedMs() + " ms with peaks of "
-                        + usual.recurringMs() + " ms");
+                        + " ms, and that of the others is at most " + usual.maxMeanMs() + " ms with peaks of "
+                        + usual.maxPeakMs() + " ms");
+    }
+
+    private static boolean isStandingOut(Delay delay, long usualMeanMs, long usualPeakMs, long minDelayMs) {
+        long marginMs = Math.max(minDelayMs, Math.max(usualMeanMs, usualPeakMs / 2));
+        boolean isSustained = delay.sustainedMs() >= usualMeanMs + marginMs;
+        boolean isRecurring = delay.recurringMs() >= Math.max(usualPeakMs + 3 * minDelayMs, 3 * usualPeakMs);
+        return (isSustained && usualMeanMs < OVERLOAD_DELAY_MS) || (isRecurring && usualPeakMs < OVERLOAD_DELAY_MS);
     }
 
     private static Delay computeMedian(Collection<Delay> delays) {
         return new Delay(
                 computeMedian(delays, Delay::sustainedMs),
                 computeMedian(delays, Delay::recurringMs),
-                computeMedian(delays, Delay::recentPeakMs));
+                computeMedian(delays, Delay::maxMeanMs), computeMedian(delays, Delay::maxPeakMs));
     }
 
     /** Returns the lower median, so more than half of the values are at least as high. */
