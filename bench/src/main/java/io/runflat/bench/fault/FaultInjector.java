@@ -4,18 +4,18 @@ import io.runflat.local.Tasks;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.workload.latency.FaultWindow;
+import io.runflat.workload.latency.RunClock;
 import io.runflat.workload.load.ClusterControl.FaultContext;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.concurrent.TimeUnit;
-import io.runflat.workload.latency.RunClock;
 
 /** Applies faults and ends them. Thread-safe; a fault waits for an earlier one on the same node to end. */
 final class FaultInjector {

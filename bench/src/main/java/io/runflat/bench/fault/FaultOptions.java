@@ -27,7 +27,8 @@ public final class FaultOptions {
             names = "--fault-kinds",
             paramLabel = "KIND",
             split = ",",
-            description = "The kinds to draw from (default: all that the disks support, except slow-cpu, short-pauses and corrupt-*).")
+            description =
+                    "The kinds to draw from (default: all that the disks support, except slow-cpu, short-pauses and corrupt-*).")
     List<String> randomKinds = new ArrayList<>();
 
     public boolean hasFaults() {

@@ -23,7 +23,8 @@ public record HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Pee
             return new Delay(
                     Math.max(sustainedMs, other.sustainedMs),
                     Math.max(recurringMs, other.recurringMs),
-                    Math.max(maxMeanMs, other.maxMeanMs), Math.max(maxPeakMs, other.maxPeakMs));
+                    Math.max(maxMeanMs, other.maxMeanMs),
+                    Math.max(maxPeakMs, other.maxPeakMs));
         }
     }
 

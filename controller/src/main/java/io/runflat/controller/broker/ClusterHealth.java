@@ -147,7 +147,8 @@ final class ClusterHealth {
                 brokerId,
                 impairment,
                 Math.max(delay.sustainedMs(), delay.recurringMs()),
-                isStandingOut(delay, usual.maxMeanMs(), Math.max(usual.recurringMs(), usual.maxPeakMs() / 2), minDelayMs),
+                isStandingOut(
+                        delay, usual.maxMeanMs(), Math.max(usual.recurringMs(), usual.maxPeakMs() / 2), minDelayMs),
                 "its delay is " + delay.sustainedMs() + " ms with peaks of " + delay.recurringMs()
                         + " ms, and that of the others is at most " + usual.maxMeanMs() + " ms with peaks of "
                         + usual.maxPeakMs() + " ms");
@@ -164,7 +165,8 @@ final class ClusterHealth {
         return new Delay(
                 computeMedian(delays, Delay::sustainedMs),
                 computeMedian(delays, Delay::recurringMs),
-                computeMedian(delays, Delay::maxMeanMs), computeMedian(delays, Delay::maxPeakMs));
+                computeMedian(delays, Delay::maxMeanMs),
+                computeMedian(delays, Delay::maxPeakMs));
     }
 
     /** Returns the lower median, so more than half of the values are at least as high. */

@@ -127,7 +127,7 @@ final class ImpairmentControl {
                         && getSession.apply(broker.id()).getLiveMs() >= WARM_UP_MS)
                 .map(broker -> health.findOutlier(broker.id()))
                 .filter(Objects::nonNull)
-.filter(outlier -> outlier.isConclusive() && health.isDemotionUseful(outlier))
+                .filter(outlier -> outlier.isConclusive() && health.isDemotionUseful(outlier))
                 .max(Comparator.comparingInt(Outlier::delayMs))
                 .filter(_ -> countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)
                         || restoreSlowBrokerEarly())

@@ -21,7 +21,13 @@ class ClusterHealthTest {
     @CsvSource({"30, 30, true", "55, 50, true", "70, 30, false", "90, 70, false", "20, 90, false"})
     void slowLinksCountUnlessLoadExplainsThem(int usagePercent, int otherUsagePercent, boolean isOutlier) {
         ClusterHealth health = createHealth(
-                FAST, FAST, SLOW, FAST, usagePercent, otherUsagePercent, BrokerOverrides.DEFAULT_SLOW_BROKER_MIN_DELAY_MS);
+                FAST,
+                FAST,
+                SLOW,
+                FAST,
+                usagePercent,
+                otherUsagePercent,
+                BrokerOverrides.DEFAULT_SLOW_BROKER_MIN_DELAY_MS);
         assertThat(health.findOutlier(1) != null).isEqualTo(isOutlier);
         assertThat(health.findOutlier(2)).isNull();
     }
@@ -31,13 +37,15 @@ class ClusterHealthTest {
         assertThat(createHealth(new Delay(81, 35, 81, 200), new Delay(3, 35, 3, 60), FAST, FAST, 10, 10, 20)
                         .isStarved())
                 .isTrue();
-        assertThat(createHealth(new Delay(81, 200, 81, 200), FAST, SLOW, FAST, 10, 10, 20).isStarved())
+        assertThat(createHealth(new Delay(81, 200, 81, 200), FAST, SLOW, FAST, 10, 10, 20)
+                        .isStarved())
                 .isFalse();
     }
 
     @Test
     void schedulingDelayThatNoPeerSeesDoesNotCount() {
-        assertThat(createHealth(new Delay(4, 92, 4, 92), FAST, FAST, FAST, 10, 10, 20).findOutlier(1))
+        assertThat(createHealth(new Delay(4, 92, 4, 92), FAST, FAST, FAST, 10, 10, 20)
+                        .findOutlier(1))
                 .isNull();
     }
 
@@ -49,7 +57,9 @@ class ClusterHealthTest {
         Delay delay = new Delay(sustainedMs, recurringMs, sustainedMs, recurringMs);
         Delay otherDelay = new Delay(1, 3, otherMaxMeanMs, otherMaxPeakMs);
 
-        assertThat(createHealth(FAST, FAST, delay, otherDelay, 10, 10, 20).findOutlier(1).isConclusive())
+        assertThat(createHealth(FAST, FAST, delay, otherDelay, 10, 10, 20)
+                        .findOutlier(1)
+                        .isConclusive())
                 .isEqualTo(isConclusive);
     }
 
@@ -64,7 +74,8 @@ class ClusterHealthTest {
 
     @Test
     void higherMinimumDelayAllowsADistantBroker() {
-        assertThat(createHealth(FAST, FAST, SLOW, FAST, 10, 10, 100).findOutlier(1)).isNull();
+        assertThat(createHealth(FAST, FAST, SLOW, FAST, 10, 10, 100).findOutlier(1))
+                .isNull();
     }
 
     /** {@code linkDelay} applies to both links of broker 1. */
@@ -72,7 +83,7 @@ class ClusterHealthTest {
             Delay schedulingDelay,
             Delay otherSchedulingDelay,
             Delay linkDelay,
-Delay otherLinkDelay,
+            Delay otherLinkDelay,
             int usagePercent,
             int otherUsagePercent,
             int minDelayMs) {

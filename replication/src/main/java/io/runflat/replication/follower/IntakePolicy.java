@@ -1,12 +1,12 @@
 package io.runflat.replication.follower;
 
-import io.runflat.common.DirectoryHealth;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Impairment;
-import io.runflat.replication.state.ShardContext;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogStore;
 
 /** Decides whether a follower takes data, from its directory's health and memory, its broker's network, and what the ISR needs. */
@@ -88,7 +88,8 @@ final class IntakePolicy {
         BrokerInfo broker = shard.findBroker(shard.getBrokerId());
         PartitionInfo info = replica.getInfo();
         return broker != null
-                && (broker.impairment() == Impairment.SLOW_NETWORK || broker.impairment() == Impairment.UNREACHABLE_PEERS)
+                && (broker.impairment() == Impairment.SLOW_NETWORK
+                        || broker.impairment() == Impairment.UNREACHABLE_PEERS)
                 && info.replicas().stream().allMatch(id -> info.findSlotIsrMember(id) != PartitionInfo.NO_BROKER)
                 && !info.canAdmit(broker, replica.getDirectory().getId(), shard::findBroker);
     }

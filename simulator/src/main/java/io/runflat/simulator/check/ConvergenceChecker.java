@@ -30,7 +30,7 @@ public final class ConvergenceChecker {
         this.history = history;
     }
 
-    /** Every running broker must be registered, and every replica must be a complete ISR member. */
+    /** Every running broker must be registered and not demoted, and every replica must be a complete ISR member. */
     public List<String> findMetadataProblems() {
         ClusterImage image = cluster.getCommittedImage();
         List<String> problems = new ArrayList<>();
@@ -42,6 +42,9 @@ public final class ConvergenceChecker {
                 problems.add(broker + " is not serving: " + image.brokers().get(broker.getNodeId()));
             }
         }
+        image.brokers().values().stream()
+                .filter(broker -> broker.impairment() != null)
+                .forEach(broker -> problems.add("Broker " + broker.id() + " is demoted for " + broker.impairment()));
         for (PartitionId partitionId : listPartitions(image)) {
             PartitionInfo info = Objects.requireNonNull(image.findPartition(partitionId));
             if (info.leader() == PartitionInfo.NO_BROKER

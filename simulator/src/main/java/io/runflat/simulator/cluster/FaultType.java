@@ -18,6 +18,8 @@ public enum FaultType {
     /** One broker reaches the other brokers and the clients, but no controller. */
     CONTROLLER_ISOLATION,
     NETWORK_DELAY,
+    /** Delay or loss of all that one broker sends. */
+    BROKER_SLOWDOWN,
     CONNECTION_RESET,
     /** Delays, duplicates and replays of the brokers' requests to the controller. */
     CONTROL_REQUEST_DELAY,

@@ -15,7 +15,9 @@ public enum Scenario {
     /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
     HANDOVERS(2),
     /** One broker is cut off from the controllers only. No client waits for more than 5 s. */
-    CONTROLLER_ISOLATION(1);
+    CONTROLLER_ISOLATION(1),
+    /** The network of one broker is slow, or that of all. Only an outlier is demoted, within 5 s. */
+    SLOW_NETWORK(1);
 
     private final int weight;
 
@@ -33,6 +35,6 @@ public enum Scenario {
 
     /** Such a run has one fault at a time, starting from a healthy cluster, and its clients have default timeouts. */
     public boolean hasSingleFaults() {
-        return this == HANDOVERS || this == CONTROLLER_ISOLATION;
+        return this == HANDOVERS || this == CONTROLLER_ISOLATION || this == SLOW_NETWORK;
     }
 }

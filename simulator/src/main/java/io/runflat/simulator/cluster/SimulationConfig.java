@@ -81,7 +81,7 @@ public record SimulationConfig(
                 drawSubstituteConfig(random),
                 Randomness.drawLogUniform(random, 1, 1 << 20),
                 drawStorageConfig(random, memoryPressure),
-                random.nextInt(scenario == Scenario.CONTROLLER_ISOLATION ? 10_000 : 5_000, 20_000),
+                drawFaultPhaseMs(random, scenario),
                 Randomness.drawLogUniform(random, 150, 2_000),
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
                 Arrays.stream(FaultType.values())
@@ -96,6 +96,14 @@ public record SimulationConfig(
      */
     public boolean toleratesUndetectedLoss() {
         return recoveryWaitMs == UNLIMITED_RECOVERY_WAIT_MS;
+    }
+
+    private static int drawFaultPhaseMs(RandomGenerator random, Scenario scenario) {
+        return switch (scenario) {
+            case SLOW_NETWORK -> random.nextInt(17_000, 25_000);
+            case CONTROLLER_ISOLATION -> random.nextInt(10_000, 20_000);
+            default -> random.nextInt(5_000, 20_000);
+        };
     }
 
     /** In half of the runs, the grace period is short enough for permanent replacements. */

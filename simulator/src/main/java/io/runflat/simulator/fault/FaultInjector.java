@@ -151,6 +151,7 @@ public final class FaultInjector {
             case NETWORK_PARTITION -> networkFaults.partitionNodes();
             case CONTROLLER_ISOLATION -> timer.scheduleEnd(networkFaults.isolateBrokerFromControllers());
             case NETWORK_DELAY -> networkFaults.delayMessages();
+            case BROKER_SLOWDOWN -> networkFaults.slowDownRandomBroker();
             case CONNECTION_RESET -> networkFaults.resetConnections();
             case CONTROL_REQUEST_DELAY -> requestFaults.delayRequests();
             case DISK_STALL -> storageFaults.stallDisk();

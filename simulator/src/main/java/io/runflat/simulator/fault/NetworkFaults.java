@@ -2,6 +2,7 @@ package io.runflat.simulator.fault;
 
 import io.runflat.common.Endpoint;
 import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedMachine;
 import io.runflat.testkit.network.SimulatedNetwork;
@@ -19,12 +20,12 @@ final class NetworkFaults {
     private final FaultTimer timer;
     private final RandomGenerator random;
     private final List<Endpoint> endpoints;
-    private final int brokerCount;
+    private final List<SimulatedBroker> brokers;
 
     NetworkFaults(SimulatedCluster cluster, FaultTimer timer) {
         this.network = cluster.getNetwork();
         this.timer = timer;
-        this.brokerCount = cluster.getBrokers().size();
+        this.brokers = cluster.getBrokers();
         this.random = cluster.getScheduler().createRandom();
         this.endpoints = cluster.getMachines().stream()
                 .map(SimulatedMachine::getEndpoint)
@@ -48,8 +49,8 @@ final class NetworkFaults {
 
     /** Returns the action that ends the fault. */
     Runnable isolateBrokerFromControllers() {
-        Endpoint broker = endpoints.get(random.nextInt(brokerCount));
-        return blockLinks(List.of(broker), endpoints.subList(brokerCount, endpoints.size()), true);
+        Endpoint broker = endpoints.get(random.nextInt(brokers.size()));
+        return blockLinks(List.of(broker), endpoints.subList(brokers.size(), endpoints.size()), true);
     }
 
     void delayMessages() {
@@ -58,6 +59,23 @@ final class NetworkFaults {
         LOG.info("Delaying messages by up to {} ms with probability {}", maxDelayMs, probability);
         network.setDelaySpikes(probability, maxDelayMs * 1_000_000L);
         timer.scheduleEnd(() -> network.setDelaySpikes(0, 0));
+    }
+
+    /** Half of the slowdowns last until the end of the faults, which is long enough for a demotion. */
+    void slowDownRandomBroker() {
+        slowDownBrokers(List.of(Randomness.pickElement(random, brokers)));
+        if (random.nextBoolean()) {
+            timer.scheduleEnd(network::clearSlowdowns);
+        }
+    }
+
+    /** Gives {@code slowBrokers} the same delay, loss or both, until the end of the faults. */
+    void slowDownBrokers(List<SimulatedBroker> slowBrokers) {
+        int delayMs = random.nextInt(3) == 0 ? 0 : Randomness.drawLogUniform(random, 40, 150);
+        double lossProbability = delayMs == 0 || random.nextBoolean() ? random.nextDouble(0.03, 0.06) : 0;
+        LOG.info("Slowing down {} by {} ms with a loss probability of {}", slowBrokers, delayMs, lossProbability);
+        slowBrokers.forEach(broker -> network.setSlowdown(broker.getEndpoint(), delayMs * 1_000_000L, lossProbability));
+        timer.runAtEndOfFaults(network::clearSlowdowns);
     }
 
     void resetConnections() {

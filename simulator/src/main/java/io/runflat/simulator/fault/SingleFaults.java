@@ -2,12 +2,14 @@ package io.runflat.simulator.fault;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.check.ConvergenceChecker;
+import io.runflat.simulator.check.DemotionChecker;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.cluster.SimulatedDisk;
 import io.runflat.simulator.workload.AdminClient;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +18,8 @@ import org.slf4j.LoggerFactory;
 final class SingleFaults {
     private static final Logger LOG = LoggerFactory.getLogger(SingleFaults.class);
     private static final int MAX_GAP_MS = 1_500;
+    /** The controller demotes no broker that is younger. */
+    private static final int WARM_UP_MS = 10_000;
 
     private final SimulatedCluster cluster;
     private final AdminClient admin;
@@ -37,7 +41,23 @@ final class SingleFaults {
 
     void startFaults() {
         timer.runAtEndOfFaults(() -> ended = true);
-        scheduleNextFault();
+        if (cluster.getConfig().scenario() == Scenario.SLOW_NETWORK) {
+            DemotionChecker checker = new DemotionChecker(cluster);
+            cluster.getScheduler().scheduleMs(WARM_UP_MS + random.nextInt(MAX_GAP_MS), () -> slowDownNetwork(checker));
+        } else {
+            scheduleNextFault();
+        }
+    }
+
+    private void slowDownNetwork(DemotionChecker checker) {
+        if (random.nextBoolean()) {
+            CodeProbes.recordHit("fault.uniform_slowdown");
+            networkFaults.slowDownBrokers(cluster.getBrokers());
+        } else {
+            SimulatedBroker outlier = Randomness.pickElement(random, cluster.getBrokers());
+            networkFaults.slowDownBrokers(List.of(outlier));
+            checker.expectDemotion(outlier.getNodeId());
+        }
     }
 
     private void scheduleNextFault() {
