@@ -66,7 +66,7 @@ public final class FairExecutor {
 
     private void enqueueFlow(Flow flow, long nowNanos) {
         long roundNanos = Math.max(MIN_COST_NANOS, flow.costNanos) * (waitingFlows.size() + 1);
-        flow.deadlineNanos = nowNanos + 2 * flow.backlogFactor * roundNanos;
+        flow.deadlineNanos = nowNanos + 2L * flow.backlogFactor * roundNanos;
         flow.sequence = nextSequence++;
         waitingFlows.add(flow);
     }
