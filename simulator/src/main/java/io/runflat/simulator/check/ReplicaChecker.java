@@ -147,7 +147,7 @@ public final class ReplicaChecker {
                     partition.findLostRange(partition.getLogStartOffset()) == null,
                     "P1: %s has declared %s of %s lost",
                     broker,
-                    partition.findLostRange(partition.getLogStartOffset()),
+                    String.valueOf(partition.findLostRange(partition.getLogStartOffset())),
                     partition.getId());
             checkNoSuccessorExists();
             log.raiseEndOffset(partition.getHighWatermark());
