@@ -10,6 +10,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.storage.LogConfig;
+import io.runflat.storage.PartitionLog;
 import io.runflat.storage.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,6 +40,24 @@ class LogReconciliationTest {
                 .flatExtracting(report -> report.answers())
                 .allMatch(
                         answer -> answer.leaderEpoch() == 1 && answer.position().equals(new LogPosition(0, 1)));
+    }
+
+    @Test
+    void recoveryElectionGetsTheCopyInTheRecordedDirectory() {
+        cluster.commitValues(7);
+        third.crash();
+        third.hasSecondDirectory = true;
+        third.start();
+        PartitionLog otherCopy = third.secondDirectory.getLogStore(0).createLog(TestCluster.PARTITION_ID);
+        otherCopy.appendMarker(1);
+
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+
+        cluster.waitUntil(() -> cluster.positionReports.stream().anyMatch(report -> report.brokerId() == 3));
+        assertThat(cluster.positionReports)
+                .filteredOn(report -> report.brokerId() == 3)
+                .flatExtracting(report -> report.answers())
+                .allMatch(answer -> answer.directoryId().equals(third.directory.getId()));
     }
 
     @Test

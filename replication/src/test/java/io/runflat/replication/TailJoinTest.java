@@ -83,6 +83,17 @@ class TailJoinTest {
     }
 
     @Test
+    void idleMemberIsRecordedAsCompleteOnceItsAbsentRangeIsDeleted() {
+        admitSubstitute();
+        cluster.scheduler.runForMs(1_000);
+        cluster.proposals.clear();
+
+        fourth.execute(() -> fourth.getLog().advanceStartOffset(RECORD_COUNT, () -> {}));
+
+        assertThat(cluster.waitForProposal().incompleteReplicas()).isEmpty();
+    }
+
+    @Test
     void skipsOnlyCommittedRecords() {
         second.setDiskStalled(true);
         AppendResult result = first.append(RECORD_COUNT);

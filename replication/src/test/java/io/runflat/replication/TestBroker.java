@@ -44,6 +44,8 @@ final class TestBroker {
     final SimulatedFileSystem fileSystem;
     SimulatedProcess process;
     DataDirectory directory;
+    boolean hasSecondDirectory;
+    DataDirectory secondDirectory;
     long epoch;
     boolean fenced;
     Impairment impairment;
@@ -99,29 +101,37 @@ final class TestBroker {
         process = scheduler.createProcess("broker" + id);
         shardLoop = process.createLoop("shard");
         walLoop = process.createIoLoop("wal");
-        IoLoops ioLoops =
-                new IoLoops(walLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
-        directory = scheduler.runUntilComplete(DataDirectories.open(
-                Path.of("/data"),
-                storageConfig,
-                fileSystem,
-                List.of(shardLoop),
-                ioLoops,
-                scheduler.createRandom(),
-                process.getAllocator()));
+        directory = openDirectory("/data", walLoop);
         ClusterClock clusterClock = new ControllerClocks().startClusterClock(process);
         directory.getLogStore(0).setClusterClock(clusterClock);
         scheduler.runUntilComplete(directory.start(1));
+        if (hasSecondDirectory) {
+            secondDirectory = openDirectory("/data2", process.createIoLoop("wal2"));
+            scheduler.runUntilComplete(secondDirectory.start(1));
+        }
         manager = new ReplicaManager(
                 id,
                 List.of(shardLoop),
-                List.of(directory),
+                hasSecondDirectory ? List.of(directory, secondDirectory) : List.of(directory),
                 false,
                 maxCatchUpBytes,
                 network.createTransport(process, endpoint),
                 controller,
                 new CompactionWorker(process.createIoLoop("compaction"), new TestRecordFilter(), 1 << 20, id),
                 clusterClock);
+    }
+
+    private DataDirectory openDirectory(String path, SimulatedEventLoop directoryWalLoop) {
+        IoLoops ioLoops = new IoLoops(
+                directoryWalLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
+        return scheduler.runUntilComplete(DataDirectories.open(
+                Path.of(path),
+                storageConfig,
+                fileSystem,
+                List.of(shardLoop),
+                ioLoops,
+                scheduler.createRandom(),
+                process.getAllocator()));
     }
 
     void crash() {
