@@ -46,7 +46,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Kafka Streams, Kafka Connect and MirrorMaker 2, unchanged. The tests run concurrently, since they mostly wait for timers. */
 @Timeout(600)
-@Execution(ExecutionMode.CONCURRENT)
 class FrameworksIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(4);
     private static final int RECORD_COUNT = 600;
@@ -71,6 +70,7 @@ class FrameworksIT {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void streamsRestoresAWindowedAggregationAfterAKill() throws Exception {
         clients.createTopic(new NewTopic(INPUT_TOPIC, 2, (short) 3));
         clients.createTopic(new NewTopic(OUTPUT_TOPIC, 1, (short) 3));
@@ -90,6 +90,7 @@ class FrameworksIT {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void distributedConnectResumesItsConnectorsAfterARestart() throws Exception {
         URI listener = URI.create("http://127.0.0.1:" + Ports.reservePorts(1));
         Path settings = Files.writeString(
@@ -123,6 +124,7 @@ class FrameworksIT {
 
     /** Follows docs/migration.md. */
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void mirrorMakerMovesTopicsAndAGroupFromKafka() throws Exception {
         ClusterOptions options = TestCluster.createOptions(Files.createDirectory(directory.resolve("kafka")), 3, 1)
                 .setStartTimeout(TIMEOUT)
