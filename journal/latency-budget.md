@@ -84,6 +84,20 @@ disk set the latency in all runs except the last with one shard, and a slow disk
 
 One shard is the cheapest and fails first, on two cores and on four. The default is one per two cores, but at least two.
 
+## Result with default settings
+
+Three alternating runs each. The rig's 150,000/s was not repeated with two shards.
+
+| Load | p99 ms, fe0454a | Now | CPU µs, fe0454a | Now |
+|---|---|---|---|---|
+| Small fleet, 60,000/s; the worse load machine | 100, 99, 2,998 | 84, 85, 83 | | |
+| Small rig, keyed, 25,000/s | 24, 36, 42 | 26, 36, 40 | 118, 120, 119 | 117, 121, 116 |
+| Small rig, keyed, 50,000/s | 82, 76, 106 | 61, 53, 65 | 60, 60, 62 | 63, 61, 62 |
+| Small rig, bulk, 80,000/s | 14, 13, 12 | 13, 13, 311 | 20, 19, 17 | 19, 19, 19 |
+
+**On two cores the CPU per message is unchanged.** The gains of this entry only offset what was added since fe0454a; before them, single runs had 124 µs against 114 at
+25,000/s, and 44 against 39 at 75,000/s. The cause of the 311 ms is unknown.
+
 ## Batching
 
 [One run](../experiments/batching-variants/README.md) changed variants every 4 s, four times each, with one shard. CPU excludes the compilers.
