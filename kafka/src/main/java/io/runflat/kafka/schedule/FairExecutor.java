@@ -65,8 +65,9 @@ public final class FairExecutor {
     }
 
     private void enqueueFlow(Flow flow, long nowNanos) {
-        long roundNanos = Math.max(MIN_COST_NANOS, flow.costNanos) * (waitingFlows.size() + 1);
-        flow.deadlineNanos = nowNanos + 2L * flow.backlogFactor * roundNanos;
+        // A difference between deadlines is a wait in real time, so the backlog must not multiply differences in cost.
+        long costNanos = Math.max(MIN_COST_NANOS * flow.backlogFactor, flow.costNanos);
+        flow.deadlineNanos = nowNanos + 2 * costNanos * (waitingFlows.size() + 1);
         flow.sequence = nextSequence++;
         waitingFlows.add(flow);
     }

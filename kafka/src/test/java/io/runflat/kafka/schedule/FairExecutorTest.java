@@ -74,6 +74,17 @@ class FairExecutorTest {
     }
 
     @Test
+    void backloggedFlowGetsATurnInEachRoundOfCheaperOnes() {
+        FairExecutor executor = new FairExecutor(List.of(loop), 100, COST_NANOS / 5);
+        IntStream.range(0, 100).forEach(_ -> startBackloggedFlow(executor, COST_NANOS / 20));
+        AtomicInteger runCount = startBackloggedFlow(executor, COST_NANOS / 2);
+
+        loop.runForMs(1_000);
+
+        assertThat(runCount.get()).isGreaterThan(150);
+    }
+
+    @Test
     void usesOnlyItsShareOfTheLoop() {
         AtomicInteger runCount = startBackloggedFlow(new FairExecutor(List.of(loop), 25, COST_NANOS), COST_NANOS);
 
