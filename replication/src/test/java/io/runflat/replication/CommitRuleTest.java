@@ -274,4 +274,21 @@ class CommitRuleTest {
         cluster.waitUntil(() -> cluster.getBroker(3).getPartition().isMarkerCommitted());
         assertThat(cluster.getBroker(3).readCommitted()).containsExactly(7L);
     }
+
+    @Test
+    void leaderWithAClosedLogDoesNotReportItsMarkerAsCommitted() {
+        TestBroker successor = cluster.getBroker(2);
+        List.of(1, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
+        cluster.getBroker(1).append(1);
+        cluster.scheduler.runForMs(20);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(20);
+        cluster.scheduler.runUntilComplete(successor.directory.close());
+
+        List.of(1, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
+        cluster.scheduler.runForMs(100);
+
+        assertThat(successor.getPartition().getHighWatermark()).isZero();
+        assertThat(successor.getPartition().isMarkerCommitted()).isFalse();
+    }
 }

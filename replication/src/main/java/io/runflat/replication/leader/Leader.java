@@ -248,17 +248,21 @@ public final class Leader implements OutboundStream.Listener {
         if (highWatermark == BEFORE_MARKER) {
             return;
         }
-        if (!markerCommitted) {
-            markerCommitted = true;
-            replica.notifyListeners();
-        }
-        if (highWatermark > log.getCommittedOffset()) {
+        boolean isHigher = highWatermark > log.getCommittedOffset();
+        if (isHigher) {
             Checks.checkState(
                     highWatermark <= log.getEndOffset(),
                     "High watermark passes the log end: highWatermark=%s, endOffset=%s",
                     highWatermark,
                     log.getEndOffset());
             replica.advanceHighWatermark(highWatermark);
+        }
+        // A log that a shutdown has closed keeps its committed offset, which may be below the marker.
+        if (!markerCommitted && log.getCommittedOffset() >= highWatermark) {
+            markerCommitted = true;
+            replica.notifyListeners();
+        }
+        if (isHigher) {
             tickTask.activate();
             pendingAppends.completeUpTo(highWatermark);
             streams.sendHighWatermarkToReaders();
