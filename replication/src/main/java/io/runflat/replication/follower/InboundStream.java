@@ -8,6 +8,7 @@ import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
 
 /** One subscription of a follower, and what it has yet to tell the leader. */
@@ -96,6 +97,18 @@ final class InboundStream {
             follower.onSkip(snapshot, skippedBytes, skipStartOffset);
             skippedBytes = NO_SKIP;
         }
+    }
+
+    /** This replica refuses reads of these offsets too, but can replicate all that follows. */
+    void onLostRange(LostRange lost) {
+        checkFormat(
+                accepted && lost.range().endOffset() <= leaderHighWatermark,
+                "Lost range is not committed: range=%s, highWatermark=%s",
+                lost.range(),
+                leaderHighWatermark);
+        replica.getLog().appendLostRange(lost);
+        replica.notifyListeners();
+        requestReport(false);
     }
 
     void onLogStart(long leaderStartOffset) {

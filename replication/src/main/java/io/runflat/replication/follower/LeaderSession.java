@@ -13,6 +13,7 @@ import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.LostRange;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.WorkClass;
 import io.runflat.transport.Connection;
@@ -201,6 +202,14 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         InboundStream stream = streams.get(streamId);
         if (stream != null) {
             stream.onSkip(absentBytes, startOffset);
+        }
+    }
+
+    @Override
+    public void onLostRange(long streamId, LostRange lost) {
+        InboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onLostRange(lost);
         }
     }
 

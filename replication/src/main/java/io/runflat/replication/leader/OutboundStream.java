@@ -302,17 +302,25 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
             currentMessage = message;
             status = log.read(sentOffset, endOffset, maxBytes, true, this);
             currentMessage = null;
-            if (status == ReadStatus.LOST) {
-                // The follower refuses reads of these offsets too, but can replicate all that follows.
-                CodeProbes.recordHit("replication.placeholder_sent");
-                LostRange lost = log.getDamage().describeLostRange(sentOffset, endOffset);
-                lost.writePlaceholder(message, sentEpoch);
-                sentOffset = lost.range().endOffset();
-                status = ReadStatus.OK;
-            }
         }
         LeaderMessages.finishData(message, batchesIndex);
+        if (status == ReadStatus.LOST) {
+            writeLostRange(message, batchesIndex, log.getDamage().describeLostRange(sentOffset, endOffset));
+            return ReadStatus.OK;
+        }
         return status;
+    }
+
+    /** Protocol version 1 has no entry for it, so it gets a placeholder batch in the data entry at {@code batchesIndex}. */
+    private void writeLostRange(ByteBuf message, int batchesIndex, LostRange lost) {
+        CodeProbes.recordHit("replication.lost_range_sent");
+        if (session.getProtocolVersion() == 1) {
+            lost.writePlaceholder(message, sentEpoch);
+            LeaderMessages.finishData(message, batchesIndex);
+        } else {
+            LeaderMessages.writeLostRange(message, id, lost);
+        }
+        sentOffset = lost.range().endOffset();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.runflat.replication.protocol;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
+import io.runflat.storage.LostRange;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.file.FormatVersion;
 
@@ -19,6 +20,7 @@ public final class LeaderMessages {
     private static final byte SNAPSHOT_PIECE = 6;
     private static final byte SKIP = 7;
     private static final byte COMPACTION_OFFSETS = 8;
+    private static final byte LOST_RANGE = 9;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -36,6 +38,9 @@ public final class LeaderMessages {
         void onSkip(long streamId, long absentBytes, long startOffset);
 
         void onLogStart(long streamId, long startOffset);
+
+        /** Since version 2. No replica has the next offsets, which are in the epoch of the last data entry. */
+        void onLostRange(long streamId, LostRange lost);
 
         /** Since version 2. The leader knows that tombstones below {@code purgeOffset} are removed. No replica has removed any at or
          * above the leader's {@code cleanOffset}.
@@ -85,6 +90,10 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, SKIP, streamId).writeLong(absentBytes).writeLong(startOffset);
     }
 
+    public static void writeLostRange(ByteBuf message, long streamId, LostRange lost) {
+        lost.writeTo(Fields.writeEntryHeader(message, LOST_RANGE, streamId));
+    }
+
     public static void writeLogStart(ByteBuf message, long streamId, long startOffset) {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
@@ -119,6 +128,7 @@ public final class LeaderMessages {
                             readPiece(message, message.readBoolean(), message.readBoolean(), FormatVersion.CURRENT));
                 }
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
+                case LOST_RANGE -> handler.onLostRange(streamId, LostRange.readFrom(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
                 case COMPACTION_OFFSETS ->
                     handler.onCompactionOffsets(streamId, Fields.readLong(message), Fields.readLong(message));
