@@ -1,0 +1,61 @@
+# Simulation at scale
+
+## Problem
+
+Tail join, substitutes, the range map and batch forwarding were each tested with a few hundred seeds. The tier of 10,000 seeds had
+never run. The first 50,000 seeds took 8.5 minutes on eight machines of 8 cores, and 226 failed.
+
+| Run | Seeds | Failed | New causes |
+|---|---|---|---|
+| 1 | 50,000 | 226 | 198 were leaks at a stop. Also a use after free, a lost log start, stale Fetch offsets, and four wrong checks |
+| 2 | Up to 50,000; four machines stopped early | 16 | A stuck completeness flag, the wrong copy of a log, clients that stay on an isolated broker |
+| 3 | Up to 50,000; two stopped early | 4 | A marker that counted on a closed log, and reordering after `UNKNOWN_TOPIC_ID` |
+
+Most causes appeared in 1 to 5 seeds, so no run of 300 would have shown them.
+
+## Product bugs
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A new leader served deleted records | A follower that skipped had the newest epoch marker, but got the log start only on its next stream. It won the recovery election | See below |
+| A partition stayed offline | A released substitute's deletion was not durable, and it was assigned again in another directory. After a restart the two copies tied, and the broker answered from the unrecorded one | The recorded directory wins |
+| A replica stayed flagged as incomplete | A peer's start offset ended its absent range, which sent no report. Any append hid it | The deletion notifies the listener |
+| Use of a released buffer | At a graceful stop, a leader measured a backlog in the tail of a closed log | A closed log has no backlog |
+| A leak at a stop | A repair connection held its read-ahead | The stop closes those connections |
+| A third copy of a batch, 4 s late | A leader that resumed from a pause forwarded a batch that its client had retried, and the successor had dropped that epoch | No forwarding after the request's timeout, or from below the log start |
+| A stale high watermark | A full Fetch response listed the partitions beyond its byte limit with the offsets of an earlier request | They are read without records. Reporting -1 was rejected, since librdkafka shows it as the lag |
+| No progress for 5 s | A client reconnected to an isolated broker for each retry, so that was always its one open connection for Metadata | The broker refuses the Java client and librdkafka at ApiVersions. franz-go still needs the error response |
+| A high watermark below the marker | A closed log ignores commits. Reads had stopped, so no client saw it | The marker counts only once the log has committed it |
+
+### The log start
+
+A recovery election takes the highest position, and the log start only breaks ties. So a replica without an acknowledged start
+must never have a higher position than one with it.
+
+| Option | Result |
+|---|---|
+| The controller passes the highest answered start to the winner | Exact, but needs a field in the partition's metadata, which version 1 drops |
+| The start precedes all later data on a stream, a skip carries it, and DeleteRecords waits until the ISR has made the log end durable | Chosen. It works with version 1 followers, and the wait is usually over when the start is durable |
+
+The third rule came from reading, not from a seed: a follower outside the ISR can be ahead of a member when the request arrives.
+
+## Checks and models that were wrong
+
+| Check | Why it failed on a correct product |
+|---|---|
+| A Fetch response has a current high watermark | A replaced leader serves until its lease ends. Confirming each fetch would add a round trip to every record. That leader is now held to its own high watermark, and ListOffsets stays exact |
+| No sequence error for a batch in sequence | A retry older than five batches needs its original, and retention had deleted it |
+| An implicit acknowledgment is committed | After a recreation, a response does not name its topic, and the observer had not run yet. The final check remains |
+| Handovers keep the order | Refusals at start-up or for a new topic are no handover. librdkafka also sends to a new leader while batches are in flight to the old one |
+| Recovery within 60 s | The first guess was the background budget at its minimum. The trace showed no limit at all: the model's consumer fetched one window of 8 KiB every 50 ms |
+
+One check became stricter: any declared loss now fails a run, even if nobody reads there.
+
+## From reading the code
+
+A follower that cannot keep up looked caught up after each skip, so it was admitted at each end of its readmission delay and held up
+commits for 250 ms. A second catch-up within the delay now restarts it. Restarting it at the first was rejected, because it would keep a
+replica out for up to 16 s after each disk stall. Only a unit test covers this.
+
+Quarantined files are released when their replica is admitted, before its backfill. Waiting for the backfill was rejected: a large
+directory has no room for both.
