@@ -39,5 +39,74 @@ backoff on the last Fetch response.
 | Pace the demoted follower | Not built. It needs the link's capacity, and the follower would never catch up |
 | **Do not follow while other replicas fill the ISR**, as with a degraded disk | The p99 from 5 s on fell from 28,180 ms to under 40 ms |
 
-An idle link looks healthy, so the broker is restored, follows, and is demoted again. In the one case seen that took 1.2 s and no client
+An idle link looks healthy, so the broker is restored, follows, and is demoted again. In the two cases seen that took 1.2 s and no client
 noticed, since the substitutes keep their slots for 10 s. Without substitutes, as on three brokers, the broker keeps following.
+
+## Measurements
+
+All ran on AMD EPYC virtual machines whose speed varies, with `--payload json --skip-read-back --controllers 1`. Every run passed its
+checks, and no send failed. Latencies are end-to-end p99 in ms. *Before* is `87e436f`, and *after* is `9aa9d4f` or a working tree just before it.
+
+### No fault
+
+```sh
+bin/runflat bench run --controllers 1 --payload json --skip-read-back --partitions 300 --groups 1 --group-members 2 --warm-up 30s \
+  --rate 75000 --duration 1800s --topic-property retention.ms=15000 --topic-property segment.ms=5000
+```
+
+The overload runs had `--rate 150000 --duration 300s`, `retention.ms=100000` and `segment.ms=10000`. Three brokers shared 8 cores with the generator.
+
+| Load | Build | Demotions | Note |
+|---|---|---|---|
+| 75,000/s for 30 minutes | Before | 0 | p99 of 162 ms, with the machine about 87% busy |
+| 150,000/s for 5 minutes, twice | After | 0 | Backlogs of 47 and 77 s. The first run lacked the probe and load changes, and did not sustain the rate |
+| 3 and 6 brokers under `taskset -c 0,1`, 20,000/s for 80 s | Before | 0 | Backlogs above 80 s |
+| The same at 2,000/s for 90 s | After | 0 | p99 of 202 and 757 ms |
+| `SubstituteIT` and `ReassignmentIT` on 2 cores, without their former opt-out | After | 0 in the logs of the last two runs | 4 of 4 runs passed |
+
+On one busy machine the rule against common CPU starvation may hide other causes, so these runs say less than separate machines would.
+
+### One machine
+
+```sh
+bin/runflat bench run --controllers 1 --payload json --skip-read-back --brokers 6 --partitions 120 --rate 10000 --warm-up 25s --duration 70s \
+  --fault slow-cpu,node=1,at=5s,for=15s --window cpu-late,node=1,at=10s,for=10s \
+  --fault short-pauses,node=2,at=52s,for=15s --window pauses-late,node=2,at=57s,for=10s
+```
+
+Cells give the worst partition class from 5 s after the start of the fault, for each run on 8 cores. The demotion took 1.4 to 2.0 s.
+
+| Brokers | Build | `slow-cpu` | `short-pauses` |
+|---|---|---|---|
+| 3 | After | 23, 14, 23 | 13, 45, 12 |
+| 6 | After | 28, 31, 47 | **51**, 24, 42 |
+| 6 | Before | 32, 17 | 28, 20 |
+
+Six brokers overload this machine: the seconds between the faults were as slow, up to 66 ms. The builds did not alternate, and their CPU
+per message was the same, so the higher figures after the change are unexplained.
+
+### Separate machines
+
+Six brokers of 3 cores in three racks, and a machine of 6 cores for the controller and `bench run --bootstrap-server … --partitions 120
+--rate 12000 --warm-up 30s`. Each fault lasted 20 s. The network faults began 1 to 2 s ahead of their windows, so their p99 counts from 6 to 7 s.
+Without a fault, the median second had a p99 of 30 to 40 ms. The earlier misses at 20,000 records per second on 2 cores were not rerun.
+
+| Fault | Demoted after | p99 from 5 s on, replicated / other partitions | Before | p99 of the first 5 s, led partitions |
+|---|---|---|---|---|
+| 40 ms of delay | About 2 s | 28 / 28, 31 / 32 | With 3% loss: 28 / 27 | 380, 884 |
+| 3% loss | 2.4 to 3.2 s | 29 / 28, 30 / 30 | | 411, 794 |
+| 40 Mbit/s | 1.3 to 2.4 s | 38 / 35, 31 / 30, 33 / 35 | **28,180** / 39 | 3,424, 2,228, 4,620 |
+| Running for a fifth of the time | About 2 s | 33 / 34, 31 / 31 | 28 / 29 | 374, 187 |
+| Pauses of 100 to 200 ms | 2.1 to 2.5 s | 31 / 30, 31 / 31, 31 / 31 | 36 / 44 | 205, 214, 198 |
+
+In two of the three bandwidth runs, the last delayed records arrived almost 6 s after the start. In the same two, the broker also became
+`unreachable_peers`, whose healthy period is only 3 s, so it was restored and demoted once more during the fault.
+
+### Two stalled disks
+
+```sh
+bin/runflat bench run --controllers 1 --payload json --skip-read-back --brokers 6 --partitions 120 --rate 10000 --warm-up 25s --duration 50s \
+  --replica-assignment 1:2:3,1:4:5,4:5:6,4:2:3,5:6:1,6:1:4 --fault stall,node=2+3,at=3s,for=2s,every=22s
+```
+
+On 8 cores, the partitions that could still commit had 120, 66 and 56 ms in the stalls, and 45, 63 and 133 ms in the recoveries. The others had 2.2 to 2.3 s.

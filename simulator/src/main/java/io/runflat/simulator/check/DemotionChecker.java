@@ -35,7 +35,7 @@ public final class DemotionChecker {
                     broker.impairment() == null || broker.id() == outlierId,
                     "Demotion: broker %d is demoted for %s, but is no slower than the others",
                     broker.id(),
-                    broker.impairment());
+                    String.valueOf(broker.impairment()));
         }
     }
 
@@ -52,7 +52,7 @@ public final class DemotionChecker {
                 "Demotion: broker %d has been slow for %d ms, has impairment %s, and is a surplus ISR member of %s",
                 outlierId,
                 DEMOTION_TIMEOUT_MS,
-                outlier.impairment(),
+                String.valueOf(outlier.impairment()),
                 delayedPartitions);
         CodeProbes.recordHit("check.outlier_demoted");
     }
