@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
             BrokerCommand.class,
             PartitionCommand.class,
             LogCommand.class,
+            AotCacheCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class RunflatCommand {

@@ -4,6 +4,7 @@ import io.runflat.server.config.ConfigException;
 import io.runflat.server.config.Machine;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.config.PropertiesFile;
+import io.runflat.server.process.HostAccess;
 import io.runflat.server.process.NodeProcess;
 import io.runflat.transport.netty.FatalErrors;
 import java.io.IOException;
@@ -79,7 +80,7 @@ final class ServerCommand implements Callable<Integer> {
     private void runNode(NodeConfig config) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(FatalErrors::haltProcess);
         try {
-            NodeProcess process = NodeProcess.create(configFile, config, ServerCommand::exitWithError);
+            NodeProcess process = NodeProcess.create(configFile, config, HostAccess.UNRESTRICTED, ServerCommand::exitWithError);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(process), "shutdown"));
             process.start();
         } catch (IOException e) {
@@ -91,6 +92,7 @@ final class ServerCommand implements Callable<Integer> {
                 "Runflat node {} is serving, {} ms after its start",
                 config.getNodeId(),
                 ManagementFactory.getRuntimeMXBean().getUptime());
+        AotCacheCommand.createMissingCache();
         Thread.currentThread().join();
     }
 
@@ -101,7 +103,7 @@ final class ServerCommand implements Callable<Integer> {
         exitProcess(ExitCode.OK);
     }
 
-    private static void exitWithError(String reason) {
+    static void exitWithError(String reason) {
         LOG.error("Exiting: {}", reason);
         exitProcess(ExitCode.SOFTWARE);
     }

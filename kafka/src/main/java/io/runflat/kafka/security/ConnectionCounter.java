@@ -29,8 +29,12 @@ public final class ConnectionCounter {
     /** Returns an initializer that closes a channel above a limit, and passes the others to {@code initializer}. */
     public Consumer<Channel> limitInitializer(Consumer<Channel> initializer) {
         return channel -> {
-            if (channel.remoteAddress() instanceof InetSocketAddress peer && tryAddConnection(peer.getAddress())) {
-                channel.closeFuture().addListener(_ -> removeConnection(peer.getAddress()));
+            // The peer of a Unix domain socket is on this host.
+            InetAddress address = channel.remoteAddress() instanceof InetSocketAddress peer
+                    ? peer.getAddress()
+                    : InetAddress.getLoopbackAddress();
+            if (channel.remoteAddress() != null && tryAddConnection(address)) {
+                channel.closeFuture().addListener(_ -> removeConnection(address));
                 initializer.accept(channel);
             } else {
                 var _ = channel.close();

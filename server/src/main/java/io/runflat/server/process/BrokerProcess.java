@@ -49,8 +49,8 @@ final class BrokerProcess extends NodeProcess {
 
     private record Components(BrokerNode node, KafkaServer kafkaServer) {}
 
-    BrokerProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
-        super(config, fatalErrorHandler);
+    BrokerProcess(NodeConfig config, HostAccess host, Consumer<String> fatalErrorHandler) {
+        super(config, host, fatalErrorHandler);
         nodeConfig = config.createBrokerNodeConfig();
         StorageConfig.Memory memory = config.createStorageConfig(0).memory();
         int directoryCount = config.getDirectories().size();
@@ -160,7 +160,7 @@ final class BrokerProcess extends NodeProcess {
         long volumeBytes = CompletableFuture.supplyAsync(() -> getVolumeBytes(path), loops.backgroundLoop())
                 .completeOnTimeout(0L, VOLUME_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
-        return new BrokerEnvironment.Disk(path, config.createStorageConfig(volumeBytes), createFileSystem(path), loops);
+        return new BrokerEnvironment.Disk(path, config.createStorageConfig(Math.min(volumeBytes, host.maxVolumeBytes())), createFileSystem(path), loops);
     }
 
     /** Before its first metadata the broker would report an empty cluster, so clients must try another one. */

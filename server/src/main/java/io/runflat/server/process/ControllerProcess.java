@@ -27,8 +27,8 @@ final class ControllerProcess extends NodeProcess {
     private final ControllerNode node;
     private final VoterReloader voterReloader;
 
-    ControllerProcess(Path configFile, NodeConfig config, Consumer<String> fatalErrorHandler) {
-        super(config, fatalErrorHandler);
+    ControllerProcess(Path configFile, NodeConfig config, HostAccess host, Consumer<String> fatalErrorHandler) {
+        super(config, host, fatalErrorHandler);
         NettyEventLoop controllerLoop = startMonitoredLoop("controller");
         ControllerConfig controllerConfig = config.createControllerConfig()
                 .withHeapBytes(Runtime.getRuntime().maxMemory());

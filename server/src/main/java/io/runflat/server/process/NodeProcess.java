@@ -7,6 +7,7 @@ import io.runflat.server.config.NodeConfig;
 import io.runflat.server.fault.FaultInjector;
 import io.runflat.server.metrics.NodeMonitor;
 import io.runflat.storage.file.LocalFileSystem;
+import io.runflat.transport.netty.FatalErrors;
 import io.runflat.transport.netty.NettyEventLoop;
 import io.runflat.transport.netty.NettyTransport;
 import io.runflat.transport.netty.ThreadEventLoop;
@@ -20,11 +21,12 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The one node of this JVM. Its threads are daemons and end with the process, which is safe at any moment. */
+/** A node, which is the only one of its JVM except in a training run. Its threads are daemons and end with the process, which is safe at any moment. */
 public abstract sealed class NodeProcess permits BrokerProcess, ControllerProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     final NodeConfig config;
+    final HostAccess host;
     final Consumer<String> fatalErrorHandler;
     /** The adaptive allocator. The pooled one takes an arena lock for every buffer above 32 KiB. */
     final ByteBufAllocator networkAllocator = ByteBufAllocator.DEFAULT;
@@ -34,8 +36,9 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
     final Optional<NodeMonitor> monitor;
     private final Optional<FaultInjector> faultInjector;
 
-    NodeProcess(NodeConfig config, Consumer<String> fatalErrorHandler) {
+    NodeProcess(NodeConfig config, HostAccess host, Consumer<String> fatalErrorHandler) {
         this.config = config;
+        this.host = host;
         this.fatalErrorHandler = fatalErrorHandler;
         transport = new NettyTransport(
                 config.getClusterId(), networkAllocator, config.getSecurity().createInternalSecurity());
@@ -47,10 +50,10 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
     }
 
     /** {@code fatalErrorHandler} receives, on any thread, the reason why the process must exit. */
-    public static NodeProcess create(Path configFile, NodeConfig config, Consumer<String> fatalErrorHandler) {
+    public static NodeProcess create(Path configFile, NodeConfig config, HostAccess host, Consumer<String> fatalErrorHandler) {
         return switch (config.getRole()) {
-            case BROKER -> new BrokerProcess(config, fatalErrorHandler);
-            case CONTROLLER -> new ControllerProcess(configFile, config, fatalErrorHandler);
+            case BROKER -> new BrokerProcess(config, host, fatalErrorHandler);
+            case CONTROLLER -> new ControllerProcess(configFile, config, host, fatalErrorHandler);
         };
     }
 
@@ -80,7 +83,7 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
     abstract void stopNode();
 
     final NettyEventLoop startMonitoredLoop(String threadName) {
-        NettyEventLoop loop = NettyEventLoop.start(threadName);
+        NettyEventLoop loop = NettyEventLoop.start(threadName, host.socketFamily(), FatalErrors::haltProcess);
         monitor.ifPresent(metrics -> metrics.addEventLoop(threadName, loop));
         return loop;
     }

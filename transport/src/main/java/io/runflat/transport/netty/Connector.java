@@ -64,7 +64,7 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
         }
         Channel newChannel;
         try {
-            newChannel = NettyEventLoop.createSocketChannel();
+            newChannel = loop.getSocketFamily().createChannel();
         } catch (ChannelException e) {
             failAttempt(e.toString(), CloseCause.FAILED);
             return;
@@ -75,7 +75,7 @@ final class Connector extends SimpleChannelInboundHandler<ByteBuf> {
         tlsInitializer.accept(newChannel);
         newChannel.pipeline().addLast(decoder, this);
         loop.getNettyLoop().register(newChannel);
-        newChannel.connect(address).addListener(result -> {
+        newChannel.connect(loop.getSocketFamily().mapAddress(address)).addListener(result -> {
             if (result.isSuccess()) {
                 newChannel.writeAndFlush(handshake.encode(allocator), newChannel.voidPromise());
             } else {

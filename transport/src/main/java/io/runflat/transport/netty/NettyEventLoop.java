@@ -1,16 +1,10 @@
 package io.runflat.transport.netty;
 
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.runflat.common.RecordStage;
 import io.runflat.common.StageLatencies;
@@ -26,11 +20,13 @@ public final class NettyEventLoop extends ExecutorEventLoop {
     private static final long TASK_QUANTUM_MS = 1;
 
     private final IoEventLoop nettyLoop;
+    private final SocketFamily socketFamily;
     private volatile @Nullable StageLatencies stageLatencies;
 
-    private NettyEventLoop(IoEventLoop nettyLoop, UncaughtExceptionHandler errorHandler) {
+    private NettyEventLoop(IoEventLoop nettyLoop, SocketFamily socketFamily, UncaughtExceptionHandler errorHandler) {
         super(nettyLoop, errorHandler);
         this.nettyLoop = nettyLoop;
+        this.socketFamily = socketFamily;
     }
 
     /** An exception that escapes a task halts the process. */
@@ -39,6 +35,11 @@ public final class NettyEventLoop extends ExecutorEventLoop {
     }
 
     public static NettyEventLoop start(String threadName, UncaughtExceptionHandler errorHandler) {
+        return start(threadName, SocketFamily.TCP, errorHandler);
+    }
+
+    public static NettyEventLoop start(
+            String threadName, SocketFamily socketFamily, UncaughtExceptionHandler errorHandler) {
         IoEventLoop nettyLoop = new SingleThreadIoEventLoop(
                 null,
                 createThreadFactory(threadName),
@@ -46,7 +47,7 @@ public final class NettyEventLoop extends ExecutorEventLoop {
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM_MS);
-        return new NettyEventLoop(nettyLoop, errorHandler);
+        return new NettyEventLoop(nettyLoop, socketFamily, errorHandler);
     }
 
     public IoEventLoop getNettyLoop() {
@@ -65,11 +66,7 @@ public final class NettyEventLoop extends ExecutorEventLoop {
         }
     }
 
-    static SocketChannel createSocketChannel() {
-        return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
-    }
-
-    static ServerChannel createServerChannel() {
-        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    SocketFamily getSocketFamily() {
+        return socketFamily;
     }
 }

@@ -68,12 +68,13 @@ public final class SocketListener implements AutoCloseable {
         if (address.isUnresolved()) {
             throw new IOException("Cannot listen on " + endpoint + ": the host name does not resolve");
         }
-        Channel channel = NettyEventLoop.createServerChannel();
+        SocketFamily socketFamily = acceptorLoop.getSocketFamily();
+        Channel channel = socketFamily.createServerChannel();
         channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
         channel.pipeline()
                 .addLast(new Acceptor(acceptorLoop, connectionLoops, acceptsPerLoopAndMs, allocator, initializer));
         acceptorLoop.getNettyLoop().register(channel).syncUninterruptibly();
-        ChannelFuture result = channel.bind(address).awaitUninterruptibly();
+        ChannelFuture result = channel.bind(socketFamily.mapAddress(address)).awaitUninterruptibly();
         if (!result.isSuccess()) {
             channel.close().awaitUninterruptibly();
             throw new IOException(
