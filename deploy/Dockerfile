@@ -7,6 +7,7 @@ FROM eclipse-temurin:25-jre
 RUN useradd --system --uid 10001 --user-group runflat && install -d -o runflat -g runflat /var/lib/runflat
 COPY bin /opt/runflat/bin
 COPY lib /opt/runflat/lib
+RUN /opt/runflat/bin/runflat create-aot-cache
 
 USER 10001
 VOLUME /var/lib/runflat

@@ -1,5 +1,6 @@
 package io.runflat.cli;
 
+import io.runflat.server.config.Machine;
 import io.runflat.server.training.TrainingRun;
 import io.runflat.transport.netty.FatalErrors;
 import java.io.IOException;
@@ -32,6 +33,8 @@ final class AotCacheCommand implements Callable<Integer> {
     private static final long TRAINING_TIMEOUT_SECONDS = 120;
     /** Leaves the CPUs to the node's own warm-up. */
     private static final long BACKGROUND_DELAY_SECONDS = 30;
+    /** The training run must not exhaust the memory that it shares with the node. */
+    private static final long MIN_BACKGROUND_MEMORY_BYTES = 6L << 30;
 
     @Spec
     CommandSpec spec;
@@ -43,9 +46,13 @@ final class AotCacheCommand implements Callable<Integer> {
     boolean isHelpRequested;
 
     /** Runs this command later in another process of the lowest priority, if the cache is missing. Blocks until it ends. */
-    static void createMissingCache() throws InterruptedException {
+    static void createMissingCache(Machine machine) throws InterruptedException {
         String launcher = System.getProperty(CREATOR_PROPERTY);
         if (launcher == null) {
+            return;
+        }
+        if (machine.memoryBytes() < MIN_BACKGROUND_MEMORY_BYTES) {
+            LOG.info("There is no ahead-of-time cache. Run '{} {}' to make the next start faster", launcher, NAME);
             return;
         }
         TimeUnit.SECONDS.sleep(BACKGROUND_DELAY_SECONDS);

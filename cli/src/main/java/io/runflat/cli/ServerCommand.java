@@ -72,12 +72,12 @@ final class ServerCommand implements Callable<Integer> {
                 machine.coreCount(),
                 machine.memoryBytes() >> 20,
                 describeNode(config));
-        runNode(config);
+        runNode(config, machine);
         return ExitCode.SOFTWARE;
     }
 
     /** Does not return: the process ends in {@link #exitProcess} or {@link FatalErrors}. */
-    private void runNode(NodeConfig config) throws InterruptedException {
+    private void runNode(NodeConfig config, Machine machine) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(FatalErrors::haltProcess);
         try {
             NodeProcess process = NodeProcess.create(configFile, config, HostAccess.UNRESTRICTED, ServerCommand::exitWithError);
@@ -92,7 +92,7 @@ final class ServerCommand implements Callable<Integer> {
                 "Runflat node {} is serving, {} ms after its start",
                 config.getNodeId(),
                 ManagementFactory.getRuntimeMXBean().getUptime());
-        AotCacheCommand.createMissingCache();
+        AotCacheCommand.createMissingCache(machine);
         Thread.currentThread().join();
     }
 
