@@ -34,7 +34,7 @@ final class AotCacheCommand implements Callable<Integer> {
     /** Leaves the CPUs to the node's own warm-up. */
     private static final long BACKGROUND_DELAY_SECONDS = 30;
     /** The training run must not exhaust the memory that it shares with the node. */
-    private static final long MIN_BACKGROUND_MEMORY_BYTES = 6L << 30;
+    private static final long MIN_BACKGROUND_MEMORY_BYTES = 7L << 30;
 
     @Spec
     CommandSpec spec;
