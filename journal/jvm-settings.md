@@ -54,7 +54,7 @@ from 72% to 54% of a core (one run each). Storage still uses the pooled allocato
 ## Start-up
 
 A restart after SIGKILL on two cores, with almost no data, took 1.74 to 1.81 s until serving (three runs, 2.8 to 2.9 s
-of CPU). No class data archive or ahead-of-time cache was tried: the target is met, and both are mapped files.
+of CPU). An [ahead-of-time cache](cold-code.md) came later.
 
 After that a background thread loads Runflat's own classes (about 0.45 s of CPU in the next 2 s, compilation included),
 so that a failure path does not read a jar. Classes of the JDK, Netty and Kafka's codec are still loaded on first use.

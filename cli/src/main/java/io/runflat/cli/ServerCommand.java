@@ -80,7 +80,8 @@ final class ServerCommand implements Callable<Integer> {
     private void runNode(NodeConfig config, Machine machine) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler(FatalErrors::haltProcess);
         try {
-            NodeProcess process = NodeProcess.create(configFile, config, HostAccess.UNRESTRICTED, ServerCommand::exitWithError);
+            NodeProcess process =
+                    NodeProcess.create(configFile, config, HostAccess.UNRESTRICTED, ServerCommand::exitWithError);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(process), "shutdown"));
             process.start();
         } catch (IOException e) {

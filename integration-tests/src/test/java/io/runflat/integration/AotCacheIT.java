@@ -29,7 +29,8 @@ class AotCacheIT {
 
     @BeforeEach
     void copyCache() throws IOException {
-        assumeTrue(Objects.requireNonNullElse(System.getenv("RUNFLAT_SKIP_AOT"), "").isEmpty());
+        assumeTrue(Objects.requireNonNullElse(System.getenv("RUNFLAT_SKIP_AOT"), "")
+                .isEmpty());
         Path libraryDirectory = LAUNCHER.toRealPath().resolveSibling("../cli/target/lib");
         jarTime = Files.getLastModifiedTime(libraryDirectory.resolve("runflat.jar"));
         try (Stream<Path> files = Files.list(libraryDirectory)) {

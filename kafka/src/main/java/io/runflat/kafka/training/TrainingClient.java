@@ -94,7 +94,8 @@ public abstract sealed class TrainingClient permits TrainingProducer, TrainingCo
         MetadataRequestData request = new MetadataRequestData()
                 .setTopics(List.of(new MetadataRequestTopic().setName(TOPIC_NAME)))
                 .setAllowAutoTopicCreation(true);
-        MetadataResponseData metadata = getConnection(bootstrapPort).sendRequest(request, 13, MetadataResponseData.class);
+        MetadataResponseData metadata =
+                getConnection(bootstrapPort).sendRequest(request, 13, MetadataResponseData.class);
         MetadataResponseTopic topic = metadata.topics().find(TOPIC_NAME);
         if (topic.partitions().stream().anyMatch(partition -> metadata.brokers().find(partition.leaderId()) == null)) {
             throw new IOException("A leader is not among the brokers");

@@ -79,8 +79,9 @@ final class TrainingGroupMember extends TrainingClient {
                 .setProtocolType("consumer");
         request.protocols().add(new JoinGroupRequestProtocol().setName("range"));
         // The first attempt only obtains a member ID.
-        request.setMemberId(
-                ((JoinGroupResponseData) coordinator.exchangeMessages(request, 9).data()).memberId());
+        request.setMemberId(((JoinGroupResponseData)
+                        coordinator.exchangeMessages(request, 9).data())
+                .memberId());
         JoinGroupResponseData member = coordinator.sendRequest(request, 9, JoinGroupResponseData.class);
         coordinator.sendRequest(
                 new SyncGroupRequestData()

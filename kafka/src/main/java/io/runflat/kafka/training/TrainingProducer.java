@@ -68,8 +68,9 @@ final class TrainingProducer extends TrainingClient {
     private PartitionProduceData createBatch(int partitionIndex) {
         int sequence = nextSequences.getOrDefault(partitionIndex, 0);
         SplittableRandom random = new SplittableRandom(((long) partitionIndex << Integer.SIZE) + sequence);
-        SimpleRecord[] records =
-                Stream.generate(() -> createRecord(random)).limit(RECORDS_PER_BATCH).toArray(SimpleRecord[]::new);
+        SimpleRecord[] records = Stream.generate(() -> createRecord(random))
+                .limit(RECORDS_PER_BATCH)
+                .toArray(SimpleRecord[]::new);
         return new PartitionProduceData()
                 .setIndex(partitionIndex)
                 .setRecords(MemoryRecords.withIdempotentRecords(

@@ -160,7 +160,11 @@ final class BrokerProcess extends NodeProcess {
         long volumeBytes = CompletableFuture.supplyAsync(() -> getVolumeBytes(path), loops.backgroundLoop())
                 .completeOnTimeout(0L, VOLUME_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .join();
-        return new BrokerEnvironment.Disk(path, config.createStorageConfig(Math.min(volumeBytes, host.maxVolumeBytes())), createFileSystem(path), loops);
+        return new BrokerEnvironment.Disk(
+                path,
+                config.createStorageConfig(Math.min(volumeBytes, host.maxVolumeBytes())),
+                createFileSystem(path),
+                loops);
     }
 
     /** Before its first metadata the broker would report an empty cluster, so clients must try another one. */

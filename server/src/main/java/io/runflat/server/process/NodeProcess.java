@@ -50,7 +50,8 @@ public abstract sealed class NodeProcess permits BrokerProcess, ControllerProces
     }
 
     /** {@code fatalErrorHandler} receives, on any thread, the reason why the process must exit. */
-    public static NodeProcess create(Path configFile, NodeConfig config, HostAccess host, Consumer<String> fatalErrorHandler) {
+    public static NodeProcess create(
+            Path configFile, NodeConfig config, HostAccess host, Consumer<String> fatalErrorHandler) {
         return switch (config.getRole()) {
             case BROKER -> new BrokerProcess(config, host, fatalErrorHandler);
             case CONTROLLER -> new ControllerProcess(configFile, config, host, fatalErrorHandler);

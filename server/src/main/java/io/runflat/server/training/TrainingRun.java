@@ -55,7 +55,8 @@ public final class TrainingRun {
         }
         NodeProcess restartedBroker = startBroker(BROKER_COUNT, BROKER_COUNT);
         List<TrainingClient> clients = TrainingClient.createClients(sockets::getAddress, /* bootstrapPort= */ 1);
-        clients.forEach(client -> Thread.ofPlatform().daemon().name("training-client").start(client::runRounds));
+        clients.forEach(
+                client -> Thread.ofPlatform().daemon().name("training-client").start(client::runRounds));
         waitForProgress(clients, MIN_PHASE_LENGTH);
         restartedBroker.shutDown();
         waitForProgress(clients, MIN_PHASE_LENGTH);
@@ -80,7 +81,8 @@ public final class TrainingRun {
         Machine machine =
                 new Machine(2, NODE_MEMORY_BYTES, Machine.detectMachine().maxOpenFileCount());
         NodeConfig config = NodeConfig.parseEntries(PropertiesFile.readEntries(configFile, _ -> {}), machine, _ -> {});
-        NodeProcess process = NodeProcess.create(configFile, config, new HostAccess(sockets, MAX_VOLUME_BYTES), fatalErrorHandler);
+        NodeProcess process =
+                NodeProcess.create(configFile, config, new HostAccess(sockets, MAX_VOLUME_BYTES), fatalErrorHandler);
         process.start();
         return process;
     }

@@ -63,7 +63,9 @@ public sealed interface SocketFamily {
         @Override
         public SocketAddress mapAddress(InetSocketAddress address) {
             UnixDomainSocketAddress mapped = getAddress(address.getPort());
-            return Epoll.isAvailable() ? new DomainSocketAddress(mapped.getPath().toFile()) : mapped;
+            return Epoll.isAvailable()
+                    ? new DomainSocketAddress(mapped.getPath().toFile())
+                    : mapped;
         }
     }
 }
