@@ -143,12 +143,13 @@ final class ClusterHealth {
         if (!isStandingOut(delay, usual.sustainedMs(), usual.recurringMs(), minDelayMs)) {
             return null;
         }
+        // Links with a long round trip carry few probes, so they can share a packet loss and still show no peak.
+        long usualPeakMs = Math.max(usual.recurringMs(), Math.max(usual.maxPeakMs() / 2, 2L * usual.maxMeanMs()));
         return new Outlier(
                 brokerId,
                 impairment,
                 Math.max(delay.sustainedMs(), delay.recurringMs()),
-                isStandingOut(
-                        delay, usual.maxMeanMs(), Math.max(usual.recurringMs(), usual.maxPeakMs() / 2), minDelayMs),
+                isStandingOut(delay, usual.maxMeanMs(), usualPeakMs, minDelayMs),
                 "its delay is " + delay.sustainedMs() + " ms with peaks of " + delay.recurringMs()
                         + " ms, and that of the others is at most " + usual.maxMeanMs() + " ms with peaks of "
                         + usual.maxPeakMs() + " ms");

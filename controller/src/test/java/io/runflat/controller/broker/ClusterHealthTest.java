@@ -49,9 +49,15 @@ class ClusterHealthTest {
                 .isNull();
     }
 
-    /** The first row is a delay of all links that broker 1 reports first, and the second a packet loss of all links. */
+    /** The first row is a delay of all links that broker 1 reports first, and the next two a packet loss of all links. */
     @ParameterizedTest
-    @CsvSource({"150, 150, 150, 150, false", "4, 200, 1, 200, false", "150, 150, 2, 5, true", "4, 200, 2, 5, true"})
+    @CsvSource({
+        "150, 150, 150, 150, false",
+        "4, 200, 1, 200, false",
+        "90, 286, 86, 88, false",
+        "150, 150, 2, 5, true",
+        "4, 200, 2, 5, true"
+    })
     void outlierIsConclusiveOnlyAboveTheMaximaOfTheOthers(
             int sustainedMs, int recurringMs, int otherMaxMeanMs, int otherMaxPeakMs, boolean isConclusive) {
         Delay delay = new Delay(sustainedMs, recurringMs, sustainedMs, recurringMs);
