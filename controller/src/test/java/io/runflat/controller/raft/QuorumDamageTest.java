@@ -60,9 +60,12 @@ class QuorumDamageTest {
             quorum.waitUntilIntact();
             int nodeId = quorum.commitEntry((int) MetadataStateMachine.SNAPSHOT_INTERVAL_BYTES)
                     .getNodeId();
-            Path snapshot = quorum.waitForSnapshot(nodeId);
+            quorum.waitForSnapshot(nodeId);
             quorum.killMembers(nodeId);
-            flipByte(snapshot, (int) Files.size(snapshot) - 1);
+            // A newer snapshot can replace the first one until the member has stopped.
+            for (Path snapshot : quorum.findFiles(nodeId, "snapshot[.0-9_]+")) {
+                flipByte(snapshot, (int) Files.size(snapshot) - 1);
+            }
 
             quorum.startMember(nodeId);
             quorum.commitEntries(1);
