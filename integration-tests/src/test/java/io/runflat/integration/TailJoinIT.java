@@ -49,7 +49,7 @@ class TailJoinIT {
         admin = new JavaClients(cluster.getBootstrapServers()).createAdmin();
         commands = new OperatorCommands(directory, cluster);
         topic = new CheckedTopic(cluster, TOPIC_NAME);
-        topic.appendValues(OLD_VALUE_COUNT, VALUE_BYTES);
+        topic.appendRandomValues(OLD_VALUE_COUNT, VALUE_BYTES);
         setConfig(ConfigResource.Type.TOPIC, TOPIC_NAME, "follower.replication.throttled.replicas", "*");
         setBackfillRate(1);
 
