@@ -88,7 +88,9 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | `DistributionIT` no longer checks the sample files | Stricter: `SecurityPageIT` starts nodes from them and allows no warning. It needs kcat, which CI requires |
 | Random payloads in `TestBroker` and four integration tests | Only the set-up changed: they need files of a certain size. `ModelledLog` alternates both kinds |
 | `RetentionClockTest` drops the expiry of a copy by its timestamp | That rule deleted records early. `BackfillTest` checks that a copy keeps its write time |
-| `ReassignmentIT` disables demotion; `ProducerExpirationIT` retains no expired row | Both keep the behavior that they test. The new defaults have their own tests |
+| `ProducerExpirationIT` retains no expired row | It keeps the behavior that it tests. The new default has its own test |
+| `QuorumDamageTest` corrupts every snapshot that remains | As strict: it removes a race with a newer snapshot, and the assertions are the same |
+| The order check of handovers excludes a topic that its leader does not know yet | Not a handover, and `guarantees.md` states it |
 | The fault run passes `retries=0` | As strict: that was the default of `--non-idempotent` |
 | The fault run's 3-record producer skips sends above a backlog of 2,000 | A lighter load, with the same checks. See [the experiment](librdkafka-backlog.md): that client cannot catch up on Kafka either |
 | The simulator permits a sequence error for an old retry whose original is deleted | Follows a change of the product, which no longer acknowledges what it cannot compare. The exemption needs five later batches and a deleted original, and `guarantees.md` states it |
