@@ -96,7 +96,7 @@ def build_schedule(seed, duration_s):
     """Returns the faults in the order of their start."""
     rng = random.Random(seed)
     faults, start_s = [], 0
-    for destructive_kind, destructive_id in itertools.cycle(DESTRUCTIVE_FAULTS):
+    for destructive_kind, destructive_id in itertools.islice(itertools.cycle(DESTRUCTIVE_FAULTS), seed % 100, None):
         if start_s >= duration_s:
             break
         round_faults, start_s = draw_round(rng, start_s, destructive_kind, destructive_id)
