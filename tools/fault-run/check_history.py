@@ -27,7 +27,8 @@ DATA_LOSS_ERRORS = {
 
 def read_events(path):
     with open(path) as history:
-        yield from map(json.loads, history)
+        while lines := history.readlines(1 << 16):
+            yield from json.loads(f"[{','.join(lines)}]")
 
 
 def find_outages(node_events, min_broker_count):
@@ -81,9 +82,9 @@ class HistoryChecker:
         return paths
 
     def read_history(self, path):
-        kind = None
+        kind, client_type = None, path.stem.split("-")[0]
         for kind, event_time, *fields in read_events(path):
-            self.counts[f"{path.stem.split('-')[0]} {kind}"] += 1
+            self.counts[f"{client_type} {kind}"] += 1
             if kind in ("read-error", "admin-error"):
                 self.counts[f"{kind} {fields[1]}"] += 1
                 if fields[1] in DATA_LOSS_ERRORS:
