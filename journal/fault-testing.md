@@ -206,3 +206,54 @@ one whose log was read was waiting for its JoinGroup response. A power loss rese
 - Stalls and I/O errors were injected in the process. Power loss tore no 4 KiB block and kept direct writes.
 - WAL and checkpoint corruption, ranges lost on every replica, reassignment, forced elections, retention and clock jumps.
 - TLS, several data directories, other clients, and rates above about 10,000 messages/s.
+
+## Third independent check
+
+A third model that wrote none of the product checked the version with substitutes, tail join, follower reads, the cluster's clock and compaction.
+It used three controllers with 1 core, six brokers with 3 cores, and two client machines. Brokers had the default settings, except for fault injection,
+`auto.create.topics.enable=false` and, where the table says so, a rack each. The librdkafka machine had 10 to 30 ms of delay and 2% loss.
+
+### Promises and their checks
+
+The checks of the [second check](#second-independent-check) stayed. These were added or replaced:
+
+| Promise | Record and check |
+|---|---|
+| P1, P2, P3 and P6 hold with substitutes and incomplete replicas | In each round one broker is out for 14 to 26 s, and others fail while its substitutes serve and while it backfills. A broker's disk is lost while another broker is down, and a third fails during the backfill |
+| An incomplete leader serves older records | Two consumers read from random old offsets, which must match the final log |
+| Followers serve only committed records, and never `OFFSET_OUT_OF_RANGE` | Those two, two tail consumers, the compaction scans and some Java groups set `client.rack` |
+| P5 | The old check, no acknowledgment while two assigned replicas cannot write, is wrong once substitutes exist. It now applies to a topic with a replica on each of the six brokers and `min.insync.replicas=5`. Other topics must acknowledge nothing while five brokers cannot write |
+| A reassignment loses nothing, and finishes | Every 20 s, two partitions of each topic with three replicas move, the offsets topic included. A quarter of the moves get a cancellation |
+| A record stays for `retention.ms` while a minority of the clocks is wrong | With 45 s of retention, no polled log start may pass a record that was sent less than 45 s before, and every partition must delete. One broker's or controller's clock is off by 10 minutes to 10 years, for 70 s of every 80. A third of the partitions have timestamps far in the past or future |
+| Compaction keeps each key's latest value, no deleted key returns, and a tombstone stays for `delete.retention.ms` | 30% of the writes are tombstones, retained for 20 s. Three clients scan partitions throughout, and every scan is compared with the acknowledged writes |
+| WAL and segment compression change no byte | Java runs with `--payload json` and `binary` |
+
+### Runs
+
+@RUNS@
+
+**Run 1 failed one check,** that every partition deletes. Its poller got no log start after the 64th second, so the run says almost nothing about retention.
+The poller recorded no errors. A copy of it in run 2 got `FENCED_LEADER_EPOCH` for up to 25 s in a row, because librdkafka's admin client does not refresh
+its metadata after that error. That explains gaps, but it was not shown to explain one of 500 s. From run 3 on the poller renews its client and
+records errors; the check is unchanged. Run 1 also skipped a wipe, because the cluster did not become healthy within 35 s. Later runs lose a disk if
+the cluster has been healthy at any time since the previous loss, which is the documented condition, and so also while it is degraded.
+
+A deleted value that was added to a real scan of run 2, and a latest value that was removed from it, were both reported. The youngest record that
+retention deleted in that run was 45.7 s old.
+
+@FINAL@
+
+### Review of three changed checks
+
+| Change | As strict? |
+|---|---|
+| The 3-record librdkafka producer skips sends at 2,000 unacknowledged records | **For safety, yes:** every send is checked as before, and its pipeline stays full. **For progress, no:** a broker that takes 7 of its 200 records/s would pass. The checker now fails if it skips more than half of its sends. It skipped 5% in runs 1 and 2 and 7% in run 3. The [comparison with Kafka](librdkafka-backlog.md) ran once per case, but suffices to show that the client was the limit |
+| `HANDOVERS` exempts batches without idempotence whose connection closes within 25 ms | **No.** With `LEADER_HINT_PERIOD_MS` set to 0, the old check failed 16 of 200 seeds and the new one none. A batch is now exempt only if the broker has also not led its partition for 150 ms, and the mutation `leader-hint-period` fails again. The checker's model wrote that correction, and no other has reviewed it. The product still reorders such a burst in a graceful restart, in 1 of those 200 seeds |
+| `RepairTest` expects a sequence error for a retry into a lost range | **Yes.** It demands one exact error and that the next batch is appended at the log end. The mutation `lost-range-sequences` still fails it. The old result acknowledged a record that no replica had |
+
+### Not covered
+
+- Stalls, I/O errors and some full disks were injected in the process. Power loss tore no 4 KiB block and kept direct writes.
+- Permanent substitutes, which start after 30 minutes; several wrong clocks at once; upgrades; WAL and checkpoint corruption; forced elections.
+- `compact,delete`, and the [remaining case](../docs/compaction.md#tombstones) in which a consumer misses a tombstone after an old disk. No run hit it.
+- Latency, TLS, several data directories, other clients, and rates above about 12,000 messages/s.

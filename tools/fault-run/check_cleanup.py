@@ -5,6 +5,8 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
+MAX_SCAN_DELAY_S = 30
+
 
 @dataclass
 class Write:
@@ -103,6 +105,19 @@ def check_scanned_keys(checker, writes_by_key, last_offsets, start_time, end_tim
             checker.counts["deleted keys in scans longer than delete.retention.ms"] += 1
 
 
+def check_scan_progress(checker, scans):
+    """A scan that timed out has stalled if a later one of its partition completed MAX_SCAN_DELAY_S before that."""
+    for (name, start_time, end_time, partition), is_complete in scans:
+        if not is_complete and any(
+            other_is_complete
+            and other_partition == partition
+            and start_time < other_start_time
+            and other_end_time < end_time - MAX_SCAN_DELAY_S
+            for (_, other_start_time, other_end_time, other_partition), other_is_complete in scans
+        ):
+            checker.report_violation("STALLED_SCAN", name, start_time, end_time, partition)
+
+
 def check_compaction(checker):
     """A scan has each key's latest value and no deleted key, and compaction does remove records."""
     logs = assign_offsets(checker, read_writes(checker, "compaction-writer"))
@@ -110,6 +125,7 @@ def check_compaction(checker):
     for partition, log in logs.items():
         for write in log:
             keys[partition][write.key].append(write)
+    scans = []
     for path in checker.list_histories("compaction-scanner"):
         is_final = False
         for kind, end_time, fields in checker.read_history(path):
@@ -118,6 +134,7 @@ def check_compaction(checker):
                 continue
             partition, start_time, is_complete, delete_retention_s, records = fields
             details = (path.stem, start_time, end_time, partition)
+            scans.append((details, is_complete))
             last_offsets = check_scanned_records(checker, logs[partition], records, details)
             checker.counts["compaction complete scans"] += is_complete
             if is_complete:
@@ -128,3 +145,4 @@ def check_compaction(checker):
                 checker.report_violation("INCOMPLETE_READ", *details)
             elif is_final and len(records) == len(logs[partition]):
                 checker.report_violation("NO_COMPACTION", *details)
+    check_scan_progress(checker, scans)

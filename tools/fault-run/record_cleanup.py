@@ -98,7 +98,9 @@ def write_compacted_records(recorder):
 
 def scan_partition(recorder, partition, overrides):
     """Records one read from the log start to the end, as [offset, sequence, key, is_tombstone] for each record."""
-    consumer = recorder.create_consumer(recorder.name, {"enable.partition.eof": True, **overrides})
+    consumer = recorder.create_consumer(
+        recorder.name, {"enable.partition.eof": True, "debug": "topic,fetch", **overrides}
+    )
     start_time, records, is_complete = time.time(), [], False
     try:
         # A follower may report an end that is behind the leader's.

@@ -125,6 +125,10 @@ class HistoryCheckerTest(unittest.TestCase):
                 histories[name] += events
                 self.assertEqual(find_violations(histories), {expected})
 
+    def test_detects_stalled_scan(self):
+        histories = {**build_histories(), "compaction-scanner-2": [build_scan(11, 71, [], is_complete=False)]}
+        self.assertEqual(find_violations(histories), {"STALLED_SCAN"})
+
     def test_detects_retention_that_never_deletes(self):
         self.assertEqual(find_violations({**build_histories(), "retention-poller": []}), {"NO_DELETION"})
 
