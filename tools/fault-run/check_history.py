@@ -12,6 +12,7 @@ from check_cleanup import assign_offsets, check_compaction, check_retention, rea
 from fault_schedule import BROKER_IDS
 
 SOCKET_TIMEOUT_S = 3
+MAX_FOLLOWER_READ_DELAY_S = 30
 # Covers the offset between the machines' clocks, and the polling of the fault control file.
 CLOCK_MARGIN_S = 0.2
 FAULTS_WITHOUT_WRITES = {"down", "pause", "stall", "stall-all", "io-error"}
@@ -69,6 +70,7 @@ class HistoryChecker:
         self.log = defaultdict(dict)
         self.positions = {}
         self.end_offsets = []
+        self.leader_read_times = {}
         # Substitutes and reassignments can put a replica on any broker.
         self.outages = find_outages(node_events, len(BROKER_IDS) - 1)
 
@@ -184,10 +186,24 @@ class HistoryChecker:
             self.report_violation("VANISHED_RECORD", path.stem, event_time, *fields)
 
     def check_tail_consumer(self, path):
+        """A consumer with a rack must also keep up with tail-fast, which has the same timeouts and is checked first."""
         next_offsets = dict.fromkeys(range(len(self.end_offsets)), 0)
+        is_reference, has_rack, last_stall_times = path.stem == "tail-fast", "rack" in path.stem, {}
         for kind, event_time, fields in self.read_history(path):
-            if kind == "read":
-                self.check_read(path, event_time, fields, next_offsets)
+            if kind != "read":
+                continue
+            self.check_read(path, event_time, fields, next_offsets)
+            record_id, partition, offset = fields
+            if is_reference:
+                self.leader_read_times[record_id] = event_time
+            elif (
+                has_rack
+                and (delay_s := event_time - self.leader_read_times.get(record_id, event_time))
+                > MAX_FOLLOWER_READ_DELAY_S
+            ):
+                if event_time > last_stall_times.get(partition, 0) + MAX_FOLLOWER_READ_DELAY_S:
+                    self.report_violation("STALLED_CONSUMER", path.stem, event_time, partition, offset, delay_s)
+                last_stall_times[partition] = event_time
         self.check_reached_end(path, next_offsets)
 
     def check_replay_consumer(self, path):

@@ -341,7 +341,12 @@ def main():
                 f"tail-{rack_name}",
                 Recorder.run_tail_consumer,
                 stop_event,
-                {**SHORT_TIMEOUTS, "client.rack": rack_name, "topic.metadata.refresh.interval.ms": 10000},
+                {
+                    **SHORT_TIMEOUTS,
+                    "client.rack": rack_name,
+                    "topic.metadata.refresh.interval.ms": 10000,
+                    "debug": "topic,consumer",
+                },
             )
             for rack_name in RACK_NAMES[:2]
         ),

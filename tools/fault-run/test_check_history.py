@@ -129,6 +129,12 @@ class HistoryCheckerTest(unittest.TestCase):
         histories = {**build_histories(), "compaction-scanner-2": [build_scan(11, 71, [], is_complete=False)]}
         self.assertEqual(find_violations(histories), {"STALLED_SCAN"})
 
+    def test_detects_stalled_follower_reads(self):
+        reads = build_reads([0, 1, 2])
+        late_reads = [[kind, event_time + 31, *fields] for kind, event_time, *fields in reads]
+        histories = {**build_histories(), "tail-fast": reads, "tail-rack-1": late_reads}
+        self.assertEqual(find_violations(histories), {"STALLED_CONSUMER"})
+
     def test_detects_retention_that_never_deletes(self):
         self.assertEqual(find_violations({**build_histories(), "retention-poller": []}), {"NO_DELETION"})
 
