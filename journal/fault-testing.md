@@ -230,7 +230,21 @@ The checks of the [second check](#second-independent-check) stayed. These were a
 
 ### Runs
 
-@RUNS@
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Commit; seed | `74bd754`; 1 | `87e436f`; 2 | `cdfc948`; 4 |
+| Minutes with faults | 9.5 | 9.5 | 9.5 |
+| Racks; compacted topic | Yes; no | No; yes | Yes; yes |
+| Process, disk and clock faults | 61 | 61 | 63 |
+| Of those, disks lost or corrupted: brokers; controllers | 2; 1 | 3; 1 | 3; 1 |
+| Partitions; slow networks or disks | 6; 3 | 6; 2 | 5; 2 |
+| Power losses of all nodes; all brokers; one broker | 2; 1; 1 | 2; 1; 1 | 2; 1; 1 |
+| Substitutes assigned; skips to the high watermark, at least | 12,228; 6,432 | 13,056; 6,991 | 11,714; 5,119 |
+| Java histories passed | 15 of 15 | 15 of 15 | 15 of 15 |
+| Records acknowledged to librdkafka on the main topic | 901,003 | 904,631 | 896,545 |
+| Result | The retention poller stopped | Passed | Two consumers stalled |
+
+The seeds of runs 1 and 2 belong to earlier versions of the schedule.
 
 **Run 1 failed one check,** that every partition deletes. Its poller got no log start after the 64th second, so the run says almost nothing about retention.
 The poller recorded no errors. A copy of it in run 2 got `FENCED_LEADER_EPOCH` for up to 25 s in a row, because librdkafka's admin client does not refresh
@@ -241,7 +255,11 @@ the cluster has been healthy at any time since the previous loss, which is the d
 A deleted value that was added to a real scan of run 2, and a latest value that was removed from it, were both reported. The youngest record that
 retention deleted in that run was 45.7 s old.
 
-@FINAL@
+**In run 3, two librdkafka consumers with `client.rack` stalled.** The checker passed the run, because it had no bound on one consumer's delay.
+A compaction scan stopped at offset 6,571 of 7,104 until its timeout of 60 s, in a healthy cluster, while other scans of that partition completed. A tail
+consumer got nothing from two partitions for 62 s, until after the next power loss. Both stalls began within 3 s after all brokers had returned, and
+neither client reported an error. 21,162 further scans and 48 tail consumers, under 14 power losses and 8 graceful stops, did not reproduce it.
+Such stalls are now the violations `STALLED_SCAN` and `STALLED_CONSUMER`.
 
 ### Review of three changed checks
 
@@ -255,5 +273,5 @@ retention deleted in that run was 45.7 s old.
 
 - Stalls, I/O errors and some full disks were injected in the process. Power loss tore no 4 KiB block and kept direct writes.
 - Permanent substitutes, which start after 30 minutes; several wrong clocks at once; upgrades; WAL and checkpoint corruption; forced elections.
-- `compact,delete`, and the [remaining case](../docs/compaction.md#tombstones) in which a consumer misses a tombstone after an old disk. No run hit it.
+- `compact,delete`, and the [remaining case](../docs/compaction.md#tombstones) in which a consumer misses a tombstone after an old disk. No run showed it.
 - Latency, TLS, several data directories, other clients, and rates above about 12,000 messages/s.
