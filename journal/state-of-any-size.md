@@ -113,3 +113,34 @@ At faba951, on a local cluster of three brokers, raw Produce requests wrote one 
 | 512 MiB | 1,000,000 IDs | 677,811 accepted, and the rest refused retriably with a warning. Rows are counted once a second, so that is above the limit of 524,288. Ten new Java producers of another topic wrote 1,000 records in 0.5 s |
 | 3 GiB | 2,650,000 IDs, a checkpoint of 339 MB, and a clean restart | Serving after 6 s. All records of both topics were read, and 203,847 retries got their original offsets |
 | 3 GiB | Then a log start of 2,600,000, and a wiped follower | It led after 8 s and gave the same answers, also after a restart from its own checkpoint |
+
+Two more runs of the overloaded disks at faba951, each on its own machine, had a p99 of 10.0 and 10.6 s, at most 2 s without any
+acknowledgment, and gaps of up to 7.9 and 8.5 s on one partition.
+
+## 6,000 busy replicas on separate machines
+
+Three brokers were pinned to 2 cores and sized for 8 GiB, on uncapped disks. One load shard ran on five other cores of each broker's machine, and one beside the controller.
+
+```sh
+bin/runflat bench run --bootstrap-server broker1:9092 --partitions 6000 --rate 50000 --zipf-exponent 0 --groups 1 \
+  --group-members 1 --producers 2 --shards 4 --shard "$INDEX" --warm-up 28s --duration 35s --start-at "$START"
+```
+
+| Build, one run per row | p50 ms | p99 ms of the four load shards | Client retries | Demoted |
+|---|---|---|---|---|
+| fe0454a | 42 to 48 | 198 to 243 | 0 | |
+| faba951 | 43 to 48 | 389 to 995 | 1,764 | No |
+| faba951 | 30 to 34 | 297 to 391 | 374 | No |
+| Before 62789d5, `num.shards=2` | 46 to 50 | 285 to 330 | 1,222 | No |
+| The same, one shard | 181 to 240 | 5,079 to 6,062 | 5,186 | Yes |
+| One shard, huge pages and `NewSize=8m` | 89 to 103 | 1,507 to 2,458 | 4,613 | Yes |
+| 36ad922, one shard, and no demotion that would saturate the others | 73 to 86 | 553 to 840 | 3 | No |
+
+The target of 50 ms is missed, and the p99 is above that of fe0454a. Every producer's network thread used 78 to 95% of a core, so these figures include the
+clients. A separate client at 500 records/s had a p99 of 148 ms beside the first row and 184 ms beside the last.
+
+In an earlier run with one load machine, a checkpoint started every 7 s. It took 5 s to write about 4,500 segments and under 0.2 s to sync them. Its cost is
+therefore no longer in the syncs. Most of a shard's samples were in appends, and an eighth in the leaders' ticks.
+
+A broker whose links were 25 ms slower was demoted, and the other two saturated. That explains most retries with one shard. It led to the rule that a moderate
+delay demotes no broker whose load the others cannot take, and to a default of at least two shards. The retries with two shards are not explained.
