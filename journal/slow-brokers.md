@@ -23,6 +23,11 @@ was not rerun on those machines.
 | Before | 19 of 200 seeds | 0 |
 | The first two changes | 0 of 494 uniform seeds | 1 of 506: a loss of 4% hit one link too rarely |
 | And a probe every 15 ms instead of 25 ms | 0 of 510 | 0 of 490 |
+| The same on further seeds, with the load rule | 1 of 1,013 | 0 of 987 |
+| And peaks must be six times the others' highest mean (`ad6d62c`) | 0 of those 1,013, and 0 of 779 new ones | 0 of 1,708 |
+
+The last wrong demotions had a shared delay and a shared loss. A round trip of 100 ms leaves five probes per bucket, so the other link had
+no peak yet. The cost of the change: pauses and loss are not detected while the others' mean delay is 50 ms or more, and later from about 15 ms.
 
 The cap on a broker's probes stays at about 330 per second, so only brokers with up to seven peers send more. The CPU cost was not measured.
 Loss is random, so neither column can be proved to be zero. The weakest case is a shared loss on three brokers, which have one link to compare with.
@@ -80,6 +85,7 @@ Cells give the worst partition class from 5 s after the start of the fault, for 
 |---|---|---|---|
 | 3 | After | 23, 14, 23 | 13, 45, 12 |
 | 6 | After | 28, 31, 47 | **51**, 24, 42 |
+| 6 | `ad6d62c` | 23 | 37 |
 | 6 | Before | 32, 17 | 28, 20 |
 
 Six brokers overload this machine: the seconds between the faults were as slow, up to 66 ms. The builds did not alternate, and their CPU
