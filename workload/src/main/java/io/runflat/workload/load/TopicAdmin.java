@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ final class TopicAdmin implements AutoCloseable {
     private final String topic;
     private final int partitionCount;
     private final AtomicInteger probeCount = new AtomicInteger();
+    private final Set<Uuid> deletedTopicIds = ConcurrentHashMap.newKeySet();
 
     /** With one replica, a later wipe would leave the probe topic offline, as if replicas did not recover. */
     private volatile short probeReplicaCount = 1;
@@ -107,13 +109,28 @@ final class TopicAdmin implements AutoCloseable {
     }
 
     void deleteTopic(String name) {
-        Uuid topicId = describeTopics(Set.of(name)).iterator().next().topicId();
+        Uuid topicId = fetchCurrentTopicId(name);
         // By ID, so that a delayed attempt cannot delete a later topic of that name.
         runChange(
                 "Deleting topic " + name,
                 UnknownTopicIdException.class,
                 () -> admin.deleteTopics(TopicCollection.ofTopicIds(List.of(topicId)))
                         .all());
+        deletedTopicIds.add(topicId);
+    }
+
+    /** A broker that is cut off from the controllers still describes a deleted topic of that name. */
+    private Uuid fetchCurrentTopicId(String name) {
+        return runQuery(
+                "Describing topic " + name,
+                () -> admin.describeTopics(Set.of(name)).allTopicNames().thenApply(descriptions -> {
+                    Uuid topicId =
+                            Objects.requireNonNull(descriptions.get(name)).topicId();
+                    if (deletedTopicIds.contains(topicId)) {
+                        throw new UnknownTopicIdException("topic ID " + topicId + " was deleted");
+                    }
+                    return topicId;
+                }));
     }
 
     /** Returns the assignment, indexed by partition. A partition without a leader has leader ID -1. */
