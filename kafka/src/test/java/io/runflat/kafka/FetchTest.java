@@ -279,6 +279,14 @@ class FetchTest {
                 .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
+    @Test
+    void omitsTheLeaderHintForAClientWithARack() {
+        broker.setLeader(topic, 0, 3, 6);
+
+        assertThat(fetchFromRack("", 0).currentLeader().leaderId()).isEqualTo(3);
+        assertThat(fetchFromRack("a", 0).currentLeader().leaderId()).isEqualTo(-1);
+    }
+
     private PartitionData fetchFromRack(String rack, long offset) {
         return sendFetch(createFetch(topic, createPosition(0, offset)).setRackId(rack), 18)
                 .getFirst();

@@ -45,7 +45,7 @@ final class FetchResponseBuilder {
                 incremental ? session.getVisitedPartitions() : session.getPartitions();
         Runnable step = () -> {
             try {
-                encodeResponse(partitions, session.getPermissions());
+                encodeResponse(partitions, session);
             } finally {
                 buffer.releaseBuffers();
             }
@@ -57,9 +57,9 @@ final class FetchResponseBuilder {
         }
     }
 
-    private void encodeResponse(Collection<FetchSessionPartition> partitions, Permissions checkedPermissions) {
+    private void encodeResponse(Collection<FetchSessionPartition> partitions, FetchSession session) {
         Permissions permissions = context.getPermissions();
-        boolean permissionsChanged = !permissions.equals(checkedPermissions);
+        boolean permissionsChanged = !permissions.equals(session.getPermissions());
         int recordBytes = 0;
         int smallRangeBytes = 0;
         for (FetchSessionPartition partition : partitions) {
@@ -70,7 +70,7 @@ final class FetchResponseBuilder {
                     data = FetchResponse.partitionResponse(data.partitionIndex(), Errors.TOPIC_AUTHORIZATION_FAILED);
                 }
                 if (data.errorCode() != Errors.NONE.code()) {
-                    adaptError(partition, data);
+                    adaptError(partition, data, session.getRackRouter().getClientRack());
                 }
                 if (data.records() instanceof BufferedRecords records) {
                     smallRangeBytes += records.getSmallRangeBytes();
@@ -96,9 +96,14 @@ final class FetchResponseBuilder {
         return topicResponse;
     }
 
-    private void adaptError(FetchSessionPartition partition, PartitionData data) {
+    private void adaptError(FetchSessionPartition partition, PartitionData data, String clientRack) {
         if (data.errorCode() == Errors.KAFKA_STORAGE_ERROR.code() && context.getVersion() < MIN_STORAGE_ERROR_VERSION) {
             data.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        }
+        if (!clientRack.isEmpty()) {
+            // After an error from a follower, librdkafka 2.14 moves the partition back to the old leader. A hint in the
+            // same response races with that move and can leave the partition there until the next election.
+            return;
         }
         LeaderHint hint = LeaderHint.findHint(
                 shards.getImage(), partition.getPartitionId(), data.errorCode(), context.getListenerName());
