@@ -53,3 +53,6 @@ which lets the model volumes with 100 ms pauses be paused up to 2% of the time. 
 The next run had live traffic: 15,000 keyed messages/s on three brokers of 4 cores with volumes capped at 250 MiB/s. Backfill ran at 130 to 150 MB/s, but the
 tail's p99 per second rose from 24 ms to between 50 and 565 ms while the budget reported `demand`. The queue was in the network, which neither the loops nor the WAL see. The
 round trip to followers is now the third part of the delay. The sources of a backfill lead partitions that its destination follows, so they slow their reads.
+
+With that signal the same run backfilled about 95 MB/s. The p99 per second was mostly 25 to 50 ms, against about 20 ms without a backfill, and single
+seconds reached 210 ms. These are single runs. Without live traffic, 300 small partitions were copied at 172 MB/s and 24 larger ones at 120 MB/s.

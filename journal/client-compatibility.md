@@ -53,6 +53,6 @@ No zeroing is the default: it covers both allocators with two JVM options and no
 and 1% worse, so the gain is near the noise. The arena is in `experiments/large-network-buffers`. The rest of the profile is copies
 (into the log, into each follower's message, into the WAL), checksums and system calls.
 
-In the [final runs](../docs/performance.md#other-operations) the two systems are equal on 1 MB records. That was on the faster of
+In the final runs (`git show fe0454a:docs/performance.md`) the two systems are equal on 1 MB records. That was on the faster of
 the two machines, so the change explains at most part of the difference from the first run. The librdkafka consumers are up to 29%
 slower on Runflat; the cause is unknown.

@@ -4,7 +4,7 @@
 
 An unpaced replay beside 75,000 keyed messages/s raised the tail's p99 to 48 to 105 ms. `IoScheduler` reacts only to commits of
 30 ms and more, and there were few or none. The runs below used three brokers of two cores on one 32-core machine that also ran
-builds. Each figure is **one run**; [Performance](../docs/performance.md#cold-replay) has the alternating runs.
+builds. Each figure is **one run**; `git show fe0454a:docs/performance.md` has the alternating runs.
 
 ## The generator was part of it
 

@@ -206,7 +206,7 @@ which would turn the retries into duplicates and save about half of each.
 ## Open leads
 
 - That long run had three episodes of 311 to 1,196 ms without a fault. Commit times were not logged.
-- Replay on the rig is not reliably within the limit: see [the figures](../docs/performance.md#cold-replay). `IoScheduler` tolerates commits
+- Replay on the rig is not reliably within the limit: see `git show fe0454a:docs/performance.md`. `IoScheduler` tolerates commits
   below 30 ms and slow ones for 2% of the time, which assumes that replication hides one disk. The rig's disks are one device.
 - The guess that replay saturates the shared device was wrong on a second machine. With a log line per second, the mean commit rose
   from 1.5 to 3 ms, none took 30 ms, and no read limit was set, while the tail's p99 went from about 30 to 50 ms. The brokers' cores

@@ -126,3 +126,16 @@ had ended, and leadership was returning to restarted brokers, whose segments hav
 its retention only together with appends, so an idle partition's followers never received it. It is now sent at once. Making
 retention wait for the followers would close the remaining round trip, but would let a slow follower keep a full disk full.
 [DeleteRecords](log-start.md) does wait.
+
+## Four cores per broker
+
+[Sixty brokers](../docs/fleet.md) has these runs; those with 2 cores, Kafka and replays are in `git show fe0454a:docs/fleet.md`. The builds alternated, and the current one
+went first at each rate. It used 9 to 14% less CPU and had no better p99.
+
+- **1.5 M messages/s is worse than on 0.1.0** in the one pair of runs. Disks that stall by themselves are now marked degraded and get substitutes, which adds
+  writes to the other slow disks; the 5-minute run had 32 such assignments and 8 demotions. The order of the runs does not explain it, since that run came later. No run
+  had `substitute.enable=false`, which is the next experiment.
+- **One shard of the 5-minute run counted 332 violations**, and the script ended it before it printed their kinds. For 35 s before the first one, its three groups received
+  about two thirds of what they were due, with latencies of 28 to 64 s. The retention was 25 s, and a tail group that retention overtakes is an `OFFSET_GAP`. That is the likely cause, and it is not
+  confirmed. The generator should print each kind when it first occurs.
+- In the run with a lost broker, the disk that stalled every 12 s stayed degraded for 44 s. That exceeded the shortened grace period, so its replicas began to be replaced as well. The default is 30 minutes.

@@ -48,7 +48,15 @@ The last is the product's. Only the order of a topic's partitions changes, so th
 
 ## Width
 
-Four widths ran once each on 60 brokers; the table is in [docs/fleet.md](../docs/fleet.md#placement-width).
+Four widths ran once each on 60 brokers of 2 cores, at 300,000 keyed messages/s. One broker was killed, and returned 18 s later with an empty
+disk to fetch about 1.2 GB. The p99 with a broker down is that of the partitions not on it.
+
+| Width | Packets sent per second by the median, busiest broker | p50, p99 | p99, broker down | Most MB/s sent by one broker: healthy, broker down | Replicas not rebuilt after 20 s, 40 s |
+|---|---|---|---|---|---|
+| 4 | 5,310, 6,656 | 42, 103 | 112 | 19.7, 19.8 | 145, 28 |
+| 6 (default) | 5,701, 7,026 | 46, 131 | 133 | 18.9, 19.6 | 112, 11 |
+| 12 | 6,598, 9,452 | 58, 216 | 206 | 19.4, 19.3 | 84, 12 |
+| All 40 in other racks | 8,266, 12,108 | 108, 326 | 303 | 26.4, 26.4 | 32, 0 |
 
 - All-to-all placement sent 45% more packets than width 6 and had 2.5 times its p99. Width 12 lay between them. It also balanced
   the traffic worse: its busiest broker sent 26 MB/s against 19. We did not look into that.
