@@ -50,9 +50,49 @@ sudo bin/runflat bench run --loop-disks --cpus 0-31 --brokers 6 --partitions 600
 | Without `HandoverPacer` | 991, 798, 794 | 210, 198, 163 |
 | `--node-property substitute.enable=false` | 113, 282, 129 | 58, 60, 45 |
 
-**Substitutes make this handover several times worse**, and the latency keeps rising for 2 to 3 s, so some broker or client is saturated. The
-cause is not known. These brokers had run at the full rate for 10 s, and those of the first table for 14 s, so compilation is one suspect; a
-change between the builds is another. The next steps are a warm-up of 45 s, and assigning a degraded broker's substitutes after its handovers.
+In these runs substitutes made the handover several times worse, and the latency kept rising for 2 to 3 s.
+
+### Deoptimization and CPU headroom
+
+**No variant gained clearly, so the code is unchanged and the target of 50 ms is still missed.** The build was `b125744`, with data in memory.
+Test suites shared the machine, and the generator reported in every run that it may have been the limit.
+
+```sh
+bin/runflat bench run --dir /dev/shm --cpus 0-23 --jvm-option=-XX:MaxRAM=4g --brokers 6 --partitions 600 --rate 60000 --group-members 2 \
+  --skip-read-back --warm-up 20s --duration 8s --fault stall,node=1,at=0s,for=5s
+```
+
+Cells give the p99 in ms of led partitions. The figure in parentheses is the p50 shortly before the stall, which shows the contention.
+
+| Variant | With the cache | Without it |
+|---|---|---|
+| Default | 61 (8), 51 (9), 126 (9), 146 (12), 383 (21), 172 (22) | 163 (12, with JFR), 514 (13) |
+| `substitute.enable=false` | | 206 (23) |
+| A: `-XX:-UseTypeSpeculation` | 62 (7), 61 (8), 47 (9), 115 (14), 440 (23) | 379 (13, with JFR), 362 (15) |
+| A and B: a degraded directory's substitutes are assigned 1 s later | 50 (9), 53 (10) | 60 (8) |
+| A and C: the 644 classes of the six data path modules are initialized at start-up | 57 (9) | |
+| A, B and C | 176 (16) | |
+| A, and the C2 threads at nice 19 | 64 (13) | |
+
+The 724 to 1,409 ms did not recur, and every spike ended within 2 to 3 s. **The result follows the contention more closely than the variant.**
+
+The probable cause is recompilation on brokers with little idle CPU. The first handover and the first substitutes deoptimize the hot path of
+all partitions, such as `LeaderSession.onData`, `AppendAdmission.admitBatch` and `OutboundStream.writeEntries`. The shards then run slower
+code while C2 competes for their two cores; during the warm-up, C2 took 86 to 96% of a core on each broker. The deoptimizations were counted,
+but their share of the latency was not isolated, and per-thread CPU was not sampled during the handover.
+
+| Variant | Deoptimizations at the handover, all brokers | Reasons |
+|---|---|---|
+| Default, without the cache | 143, against 0 to 8 in other seconds | About 90 failed type speculations, which `PerMethodTrapLimit=0` does not prevent |
+| A, without the cache | 37 | Mostly `unloaded` and `uninitialized` |
+| A | 45 | The same: `RefusalHistory.recordAcceptance`, `PartitionInfo.getReleasableReplicas`, `RangeTracker.listAbsentRanges` |
+| A and C | 7 | `uninitialized`, in `IntakePolicy.shouldFollow` and `PendingAppends.failExpired` |
+
+- B separates the two costs. In its three uncontended runs, the second of the handovers had a p99 of 36 to 38 ms over all partitions, and the
+  second of the substitutes 87 to 94. So starting all substitutes at once costs more than the handovers. Growing steps are untested.
+- C took 479 ms of start-up in the one node that was sampled. A with C is the next variant to compare on an idle machine.
+- A must also be set when the cache is created. It changes `TypeProfileLevel`, and the JVM then rejects a cache that was created without it.
+- `-Xlog:deoptimization=debug:file=deopt-%p.log:uptime` lists the deoptimizations.
 
 ## Rebuild
 
