@@ -139,3 +139,5 @@ went first at each rate. It used 9 to 14% less CPU and had no better p99.
   about two thirds of what they were due, with latencies of 28 to 64 s. The retention was 25 s, and a tail group that retention overtakes is an `OFFSET_GAP`. That is the likely cause, and it is not
   confirmed. The generator should print each kind when it first occurs.
 - In the run with a lost broker, the disk that stalled every 12 s stayed degraded for 44 s. That exceeded the shortened grace period, so its replicas began to be replaced as well. The default is 30 minutes.
+- At 750,000 messages/s, the stalls after a kill were not hidden, and at 300,000 they were, so the substitutes are placed correctly at this size. At the higher rate the stalled disk
+  needed over 2.5 s more to write its backlog of 174 MB. A second slow disk in the same replica sets is the suspect. The lower rate's run lost another broker's machine, and gave no verdict.
