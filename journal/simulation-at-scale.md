@@ -10,6 +10,8 @@ never run. The first 50,000 seeds took 8.5 minutes on eight machines of 8 cores,
 | 1 | 50,000 | 226 | 198 were leaks at a stop. Also a use after free, a lost log start, stale Fetch offsets, and four wrong checks |
 | 2 | Up to 50,000; four machines stopped early | 16 | A stuck completeness flag, the wrong copy of a log, clients that stay on an isolated broker |
 | 3 | Up to 50,000; two stopped early | 4 | A marker that counted on a closed log, and reordering after `UNKNOWN_TOPIC_ID` |
+| 4 | 43,750, from seed 101,001 | 2 | A demotion while all brokers were slow alike |
+| 5 | 50,000, on `8318254` | 1 | Overload; see below |
 
 Most causes appeared in 1 to 5 seeds, so no run of 300 would have shown them.
 
@@ -50,6 +52,11 @@ The third rule came from reading, not from a seed: a follower outside the ISR ca
 | Recovery within 60 s | The first guess was the background budget at its minimum. The trace showed no limit at all: the model's consumer fetched one window of 8 KiB every 50 ms |
 
 One check became stricter: any declared loss now fails a run, even if nobody reads there.
+
+## Open
+
+Seed 50978 of run 5 never reaches full replication before its faults begin. Its brokers have 128 KiB of log memory for 24 partitions.
+Writes succeed at a steady rate for the 60 s, but followers skip 1,653 times. That looks like overload, and was not traced further.
 
 ## From reading the code
 
