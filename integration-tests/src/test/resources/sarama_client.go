@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/Shopify/sarama"
 )
@@ -63,7 +64,12 @@ func main() {
 	consumeContext, cancel := context.WithCancel(context.Background())
 	handler := &printingHandler{valueCount, cancel}
 	for consumeContext.Err() == nil {
-		exitOnError(group.Consume(consumeContext, []string{topic}, handler))
+		// Sarama 1.22 leaves this retriable JoinGroup error to its caller.
+		if err := group.Consume(consumeContext, []string{topic}, handler); err == sarama.ErrOffsetsLoadInProgress {
+			time.Sleep(config.Consumer.Group.Rebalance.Retry.Backoff)
+		} else {
+			exitOnError(err)
+		}
 	}
 	exitOnError(group.Close())
 }
