@@ -110,3 +110,11 @@ The heap starts at 12 MiB and falls whenever a segment is purged. Ratis keeps ev
 each for small entries, and the previous segment until the next snapshot. `MetadataFeed` keeps 10,000 entries. Small entries are thus
 the worst case, and nothing was changed. The earlier 70 MiB was measured after young collections, so it included promoted garbage.
 The sampled broker's live heap stayed at 12 MiB, and its disk use stopped at 944 MiB once the WAL was recycled.
+
+## Third series
+
+Both hours ran on 9e04941, with compression, substitutes and tail join; [Testing](../docs/testing.md#soak) has the command and the results. Without restarts, a broker's
+anonymous memory was at most 1,879 MiB at minute 16, 2,129 at minute 32 and 2,143 at minute 48. Open files stayed near 100, with peaks of 400.
+
+**The run without restarts failed once.** At second 927, the replicas were not all in sync 60 s after a pause of 4 s. Writes and reads continued, and the cluster
+later became healthy by itself. The generator injects no fault after that violation, so the last 45 minutes had only load and topic churn. A run of 660 s on 84b73c8 did not reproduce it.
