@@ -261,6 +261,31 @@ consumer got nothing from two partitions for 62 s, until after the next power lo
 neither client reported an error. 21,162 further scans and 48 tail consumers, under 14 power losses and 8 graceful stops, did not reproduce it.
 Such stalls are now the violations `STALLED_SCAN` and `STALLED_CONSUMER`.
 
+### Final run
+
+Commit `bc72a72` ran for 30 minutes with seed 5, racks and compaction. Beside the schedule it had 16 partitions, 6 slow networks or disks, and 11 power
+losses: five of all nodes, two of all brokers, one of all controllers and three of one broker. One old disk was skipped. Counters show at least 39,898
+substitutes, 22,814 skips, 5,900 redirects to followers and 9,463 refused proposals with a stale epoch. 1,686 moves started, and the cluster ended healthy.
+
+**It failed two checks, and was not repeated after their fixes.**
+
+@VERDICT@
+
+**librdkafka consumers with a rack stalled on one partition,** at least eight times, for 36 to 77 s. Each time, the follower that a consumer was reading from became
+the leader and answered `FENCED_LEADER_EPOCH` with a leader hint. librdkafka 2.14.1 then moves the partition back to the old leader, and applies the hint on
+another thread. If the two race, it keeps fetching from the old leader until the next election. `d4b4117` omits the hint for clients with a rack. On
+one machine, eight consumers read 100 partitions from a follower that became their leader five times:
+
+| Commit | Stalled, of 800, 7 s after each move |
+|---|---|
+| `bc72a72` | 151, 71, 136, 122, 139 |
+| `8e0d145`, with the fix | 0, 0, 0, 0, 0 |
+
+**The Java topic churn reported 90 violations, through a fault of its own.** During a network partition, it wrote generation 289 to the topic of generation 288. The
+controllers' logs show no deletion or creation between the two. It deletes by an ID from Metadata, and takes `UNKNOWN_TOPIC_ID` and then `TOPIC_ALREADY_EXISTS`
+for its own earlier attempts. A broker without controllers must have named the ID of generation 287; that response was not recorded. `e9c403e` makes it wait
+for an ID that it has not deleted. Another model reviewed that as equally strict.
+
 ### Review of three changed checks
 
 | Change | As strict? |
