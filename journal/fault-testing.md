@@ -263,15 +263,27 @@ Such stalls are now the violations `STALLED_SCAN` and `STALLED_CONSUMER`.
 
 ### Final run
 
-Commit `bc72a72` ran for 30 minutes with seed 5, racks and compaction. Beside the schedule it had 16 partitions, 6 slow networks or disks, and 11 power
+Commit `bc72a72` ran for 30 minutes with seed 5, racks and compaction. It had 188 process, disk and clock faults, among them 7 lost or corrupted broker disks and 4 of controllers, 16 partitions, 6 slow networks or disks, and 11 power
 losses: five of all nodes, two of all brokers, one of all controllers and three of one broker. One old disk was skipped. Counters show at least 39,898
 substitutes, 22,814 skips, 5,900 redirects to followers and 9,463 refused proposals with a stale epoch. 1,686 moves started, and the cluster ended healthy.
 
-**It failed two checks, and was not repeated after their fixes.**
+**It failed three checks, and was not repeated.** Two have a fix, and one is unexplained.
 
-@VERDICT@
+| Promise | Result |
+|---|---|
+| P1, P2, P3, P6 | Held for 11,965,818 Java records and 2,773,528 of librdkafka, and in 1,679,338 replayed reads. 38 of 39 Java histories passed; the other failed only in its topic churn |
+| P5 | Held: none of 121,113 sends with fewer than two writable brokers, or of 11,601 below `min.insync.replicas=5`, was acknowledged in that time |
+| Retention | Held in 33,531 log starts, under 22 clock jumps |
+| Compaction | Held in 3,431 scans, with 3,902,113 checks of a key |
+| Committed offsets, deleted records, recreated topics | Held for librdkafka: 139,036 fetched offsets, 1,368 deletions, 1,623 generations |
+| No operator is needed | Held: processes exited only on injected I/O errors |
+| Clients progress | **Failed:** 14 stalls of consumers with a rack, and one consumer that hung |
 
-**librdkafka consumers with a rack stalled on one partition,** at least eight times, for 36 to 77 s. Each time, the follower that a consumer was reading from became
+**One librdkafka consumer with default settings and no rack hung for good,** at an outage of all brokers in minute 27. It read nothing from any partition in the remaining
+four minutes, and did not finish closing. Its log shows one idle connection after the brokers had returned, and no attempt to connect after that one closed. The other
+clients recovered, and no empty broker list was seen. That suggests a deadlock in the client, but it had no debug log and no stack was taken. **The cause is unknown.**
+
+**librdkafka consumers with a rack stalled on one partition,** 14 times for more than 30 s, and for up to 77 s. Eight of them were examined. In each, the follower that a consumer was reading from became
 the leader and answered `FENCED_LEADER_EPOCH` with a leader hint. librdkafka 2.14.1 then moves the partition back to the old leader, and applies the hint on
 another thread. If the two race, it keeps fetching from the old leader until the next election. `d4b4117` omits the hint for clients with a rack. On
 one machine, eight consumers read 100 partitions from a follower that became their leader five times:
