@@ -100,6 +100,9 @@ There is no valid figure. One run each of `b0e411b` had a wipe with a 2 GiB back
 in 110 s. A stall 3 s after the empty broker was serving gave 46 ms on six brokers and 58 on three, and later stalls 146 and 88. So the wiped
 broker did count for commits by then, also without a spare broker. On six brokers, a disk that had just ended a 2 s stall was marked degraded.
 
-On that contended host, and with one core per broker, brokers without an injected fault were also demoted as `SLOW_PROCESS`: in 2 of 5 runs,
+Three more runs of `627c4c0` with a wipe passed their checks, but their CPUs waited 313 to 466 s for the host in 95 s. In a stall 5 s after the empty broker's start, the p99
+per second was 50 to 90, 1,384 to 2,605 and 281 to 885 ms. Seconds without a stall reached 1.5 s too, so the rebuild and the host cannot be told apart.
+
+On the first contended host, and with one core per broker, brokers without an injected fault were also demoted as `SLOW_PROCESS`: in 2 of 5 runs,
 and in at least 4 of 24, some of them after a restart. Those builds predate the rule that demotes nobody while several brokers wait for a CPU.
 The 27 later runs with one core per broker had no demotion.
