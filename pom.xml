@@ -5,7 +5,7 @@
 
   <groupId>io.runflat</groupId>
   <artifactId>runflat</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A replicated log broker that speaks the Kafka protocol and keeps its latency when a disk stalls</description>
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.RepairResponse;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogConfig;
@@ -131,7 +131,7 @@ class BackfillTest {
 
     @Test
     void exchangesOnlyTheFieldsOfProtocolVersion1WithAnOldPeer() {
-        RepairRequest request = new RepairRequest(TestCluster.PARTITION_ID, 5, 9, 8, RepairRequest.Purpose.BACKGROUND);
+        RangeRequest request = new RangeRequest(TestCluster.PARTITION_ID, 5, 9, 8, RangeRequest.Purpose.BACKGROUND);
         ByteBuf message = Unpooled.buffer();
         request.writeTo(message, 1);
         assertThat(message)
@@ -141,10 +141,10 @@ class BackfillTest {
         ByteBuf batch = first.createBatch(7, -1, -1, -1);
         RecordBatches.setPosition(batch, 0, 3, 5);
         RangeData records = new RangeData.Records(batch, new OffsetRange(5, 6), Long.MAX_VALUE, WriteTimes.UNKNOWN);
-        new RepairResponse(2, 5, 3, records).writeTo(message.clear(), 1);
+        new RangeResponse(2, 5, 3, records).writeTo(message.clear(), 1);
         assertThat(message)
                 .isEqualTo(Unpooled.buffer().writeLong(2).writeLong(0).writeBytes(batch.slice()));
-        assertThat(RepairResponse.readFrom(message, request, 1)).isEqualTo(new RepairResponse(2, 5, 3, records));
+        assertThat(RangeResponse.readFrom(message, request, 1)).isEqualTo(new RangeResponse(2, 5, 3, records));
     }
 
     private void startThird() {

@@ -7,11 +7,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.RepairResponse;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
@@ -33,8 +33,8 @@ import java.util.function.Consumer;
  * follower must not lower its committed offset, and must recover its log after a restart.
  */
 class FollowerFuzzTest extends FuzzTest {
-    private static final String LIVE_SERVICE = SessionKind.LIVE.getServiceName(0);
-    private static final List<String> SERVICES = List.of(LIVE_SERVICE, RepairRequest.getServiceName(0));
+    private static final String LIVE_SERVICE = ConnectionKind.LIVE.getServiceName(0);
+    private static final List<String> SERVICES = List.of(LIVE_SERVICE, RangeRequest.getServiceName(0));
     private static final int LEADER_EPOCH = 2;
     private static final int PRODUCER_ID = 7;
 
@@ -96,13 +96,13 @@ class FollowerFuzzTest extends FuzzTest {
         ByteBuf batches = Unpooled.buffer();
         RecordBatches.writeEmptyBatch(batches, 0, 0, 2);
         ByteBuf repair = Unpooled.buffer();
-        new RepairResponse(0, 0, 0, new RangeData.Records(batches, new OffsetRange(0, 2), 2, WriteTimes.UNKNOWN))
+        new RangeResponse(0, 0, 0, new RangeData.Records(batches, new OffsetRange(0, 2), 2, WriteTimes.UNKNOWN))
                 .writeTo(repair, 2);
         return List.of(
                 createSeed(message -> {
                     writeData(message, streamId, 3);
                     LeaderMessages.writeLogStart(message, streamId, 4);
-                    LeaderMessages.writeStreamClosed(message, streamId, SessionKind.LIVE);
+                    LeaderMessages.writeStreamClosed(message, streamId, ConnectionKind.LIVE);
                 }),
                 createSeed(message -> {
                     LeaderMessages.writeSnapshotPiece(message, streamId, piece);

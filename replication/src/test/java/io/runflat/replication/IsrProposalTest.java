@@ -232,7 +232,7 @@ class IsrProposalTest {
     }
 
     @Test
-    void proposesRemovalAtFirstAppendIfSessionIsAlreadySilent() {
+    void proposesRemovalAtFirstAppendIfConnectionIsAlreadySilent() {
         cluster.commitValues(7);
         cluster.scheduler.runForMs(100);
         follower.process.pause();
@@ -246,7 +246,7 @@ class IsrProposalTest {
     }
 
     @Test
-    void doesNotWaitForSubscriptionOfFollowerWhoseSessionIsSilent() {
+    void doesNotWaitForSubscriptionOfFollowerWhoseConnectionIsSilent() {
         follower.process.pause();
         cluster.scheduler.runForMs(1_000);
 

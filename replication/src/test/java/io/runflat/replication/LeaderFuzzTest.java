@@ -6,9 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
@@ -19,23 +19,23 @@ import java.util.stream.Stream;
 /** Broker 3 sends arbitrary messages to a live leader, which must keep its log and continue to commit without it. */
 class LeaderFuzzTest extends FuzzTest {
     private static final List<String> SERVICES = List.of(
-            SessionKind.LIVE.getServiceName(0),
-            SessionKind.CATCH_UP.getServiceName(0),
-            RepairRequest.getServiceName(0));
+            ConnectionKind.LIVE.getServiceName(0),
+            ConnectionKind.CATCH_UP.getServiceName(0),
+            RangeRequest.getServiceName(0));
     private static final long STREAM_ID = 9;
 
     @Override
     protected List<byte[]> createSeeds() {
         ByteBuf repair = Unpooled.buffer();
-        new RepairRequest(TestCluster.PARTITION_ID, 1, 9, 2, RepairRequest.Purpose.BACKGROUND).writeTo(repair, 2);
-        Stream<byte[]> sessions = Stream.of(LogPosition.EMPTY, new LogPosition(0, 2), new LogPosition(0, 9))
-                .flatMap(end -> Stream.of(createSession(0, end), createSession(1, end)));
+        new RangeRequest(TestCluster.PARTITION_ID, 1, 9, 2, RangeRequest.Purpose.BACKGROUND).writeTo(repair, 2);
+        Stream<byte[]> inputs = Stream.of(LogPosition.EMPTY, new LogPosition(0, 2), new LogPosition(0, 9))
+                .flatMap(end -> Stream.of(createConnectionInput(0, end), createConnectionInput(1, end)));
         return Stream.concat(
-                        sessions, Stream.of(FuzzMessage.encodeInput(new FuzzMessage(2, ByteBufUtil.getBytes(repair)))))
+                        inputs, Stream.of(FuzzMessage.encodeInput(new FuzzMessage(2, ByteBufUtil.getBytes(repair)))))
                 .toList();
     }
 
-    private static byte[] createSession(int selector, LogPosition end) {
+    private static byte[] createConnectionInput(int selector, LogPosition end) {
         TestBroker follower = new TestCluster().getBroker(3);
         ByteBuf subscription = Unpooled.buffer();
         FollowerMessages.writeHeader(subscription, FollowerMessages.NO_ECHO, 0);

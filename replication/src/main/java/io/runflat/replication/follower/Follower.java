@@ -6,7 +6,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
@@ -33,7 +33,7 @@ public final class Follower {
     private final ReplicaState replica;
     private final ShardContext shard;
     private final PartitionLog log;
-    private final LeaderSessions sessions;
+    private final ReplicationReceivers receivers;
     private final Runnable onAbsentRange;
     private final IntakePolicy intake;
     private final int leaderEpoch;
@@ -45,16 +45,16 @@ public final class Follower {
     private boolean stopped;
     private boolean admissionDeferred;
 
-    public Follower(ReplicaState replica, LeaderSessions sessions, Runnable onAbsentRange) {
+    public Follower(ReplicaState replica, ReplicationReceivers receivers, Runnable onAbsentRange) {
         this.onAbsentRange = onAbsentRange;
         this.replica = replica;
         this.shard = replica.getShard();
         this.log = replica.getLog();
-        this.sessions = sessions;
+        this.receivers = receivers;
         this.leaderEpoch = replica.getInfo().leaderEpoch();
         this.subscribeTask = shard.getTicker().createTask(this::onTick);
         this.intake = new IntakePolicy(replica);
-        subscribe(getPreferredSession());
+        subscribe(getPreferredKind());
     }
 
     public void stop() {
@@ -177,7 +177,7 @@ public final class Follower {
         } else if (log.getCommittedOffset() == 0 || mayDiscardCommittedData(leaderEpochEnd)) {
             resetLog(EMPTY_LOG);
         }
-        subscribe(getPreferredSession());
+        subscribe(getPreferredKind());
     }
 
     /**
@@ -230,17 +230,17 @@ public final class Follower {
         return false;
     }
 
-    void onStreamClosed(SessionKind previousSession, SessionKind nextSession) {
-        if (previousSession == SessionKind.LIVE && nextSession == SessionKind.LIVE && intake.isInIsr()) {
+    void onStreamClosed(ConnectionKind previousKind, ConnectionKind nextKind) {
+        if (previousKind == ConnectionKind.LIVE && nextKind == ConnectionKind.LIVE && intake.isInIsr()) {
             electionDeadlineMs = shard.getTimeMs() + ELECTION_DELAY_MS;
         }
         stream = null;
-        subscribe(nextSession == SessionKind.CATCH_UP && isThrottled() ? SessionKind.THROTTLED : nextSession);
+        subscribe(nextKind == ConnectionKind.CATCH_UP && isThrottled() ? ConnectionKind.THROTTLED : nextKind);
     }
 
-    /** Moves a stream of a catch-up session to another session if a throttle has started or ended. */
-    void checkThrottle(SessionKind currentSession) {
-        if ((currentSession == SessionKind.THROTTLED) != isThrottled()) {
+    /** Moves a stream of a catch-up connection to another connection if a throttle has started or ended. */
+    void checkThrottle(ConnectionKind currentKind) {
+        if ((currentKind == ConnectionKind.THROTTLED) != isThrottled()) {
             unsubscribe();
             subscribeLater();
         }
@@ -251,14 +251,14 @@ public final class Follower {
         subscribeLater();
     }
 
-    private void subscribe(SessionKind kind) {
+    private void subscribe(ConnectionKind kind) {
         if (stopped) {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
         if (leader != null && intake.canMakeProgress()) {
             intake.clearRefusal();
-            stream = sessions.subscribe(leader, kind, this, replica);
+            stream = receivers.subscribe(leader, kind, this, replica);
         } else {
             subscribeLater();
         }
@@ -281,20 +281,20 @@ public final class Follower {
     private boolean onTick() {
         if (stream != null && admissionDeferred && shard.getTimeMs() >= subscribeTimeMs) {
             unsubscribe();
-            subscribe(getPreferredSession());
+            subscribe(getPreferredKind());
             subscribeTimeMs = shard.getTimeMs() + CLEAN_OFFSET_REFRESH_MS;
         }
         if (stream == null && shard.getTimeMs() >= subscribeTimeMs) {
-            subscribe(getPreferredSession());
+            subscribe(getPreferredKind());
         }
         return (stream == null || admissionDeferred) && !stopped;
     }
 
-    private SessionKind getPreferredSession() {
+    private ConnectionKind getPreferredKind() {
         if (intake.isInIsr()) {
-            return SessionKind.LIVE;
+            return ConnectionKind.LIVE;
         }
-        return isThrottled() ? SessionKind.THROTTLED : SessionKind.CATCH_UP;
+        return isThrottled() ? ConnectionKind.THROTTLED : ConnectionKind.CATCH_UP;
     }
 
     /** The stream of an ISR member is never throttled. */

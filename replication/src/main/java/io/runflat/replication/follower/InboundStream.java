@@ -15,7 +15,7 @@ import io.runflat.storage.PartitionLog;
 final class InboundStream {
     private static final long NO_SKIP = -1;
 
-    private final LeaderSession session;
+    private final ReplicationReceiver receiver;
     private final Follower follower;
     private final ReplicaState replica;
     private final Subscription subscription;
@@ -35,8 +35,8 @@ final class InboundStream {
     /** The log start that comes with that snapshot. */
     private long skipStartOffset;
 
-    InboundStream(LeaderSession session, Follower follower, ReplicaState replica, Subscription subscription) {
-        this.session = session;
+    InboundStream(ReplicationReceiver receiver, Follower follower, ReplicaState replica, Subscription subscription) {
+        this.receiver = receiver;
         this.follower = follower;
         this.replica = replica;
         this.subscription = subscription;
@@ -54,14 +54,14 @@ final class InboundStream {
     void requestReport(boolean urgent) {
         if (!queued) {
             queued = true;
-            session.enqueueStream(this);
+            receiver.enqueueStream(this);
         }
-        session.scheduleSend(urgent);
+        receiver.scheduleSend(urgent);
     }
 
     void unsubscribe() {
         unsubscribed = true;
-        session.removeStream(subscription.streamId());
+        receiver.removeStream(subscription.streamId());
         requestReport(true);
     }
 
@@ -123,7 +123,7 @@ final class InboundStream {
     void writeEntries(ByteBuf message) {
         queued = false;
         long streamId = subscription.streamId();
-        if (!session.hasStream(streamId)) {
+        if (!receiver.hasStream(streamId)) {
             if (unsubscribed && subscriptionSent) {
                 if (accepted && !follower.isStopped()) {
                     // The follower is out of memory, and frees it only when the leader commits what it has received.

@@ -2,7 +2,7 @@ package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
@@ -17,13 +17,13 @@ final class FollowerStreams {
     private final ReplicaState replica;
     private final PartitionLog log;
     private final ReplicaSet replicaSet;
-    private final FollowerSessions sessions;
+    private final ReplicationSenders senders;
     /** At most one stream of each follower is open. */
     private final List<OutboundStream> streams = new ArrayList<>();
 
     FollowerStreams(
-            OutboundStream.Listener listener, ReplicaState replica, ReplicaSet replicaSet, FollowerSessions sessions) {
-        this.sessions = sessions;
+            OutboundStream.Listener listener, ReplicaState replica, ReplicaSet replicaSet, ReplicationSenders senders) {
+        this.senders = senders;
         this.listener = listener;
         this.leaderEpoch = replica.getInfo().leaderEpoch();
         this.replica = replica;
@@ -33,7 +33,7 @@ final class FollowerStreams {
 
     /** Returns null if the subscription does not match this leader's metadata or a newer one exists. */
     @Nullable
-    OutboundStream openStream(Subscription subscription, FollowerSession session) {
+    OutboundStream openStream(Subscription subscription, ReplicationSender sender) {
         ReplicaProgress follower = replicaSet.findReplica(subscription.brokerId());
         BrokerInfo broker = replica.getShard().findBroker(subscription.brokerId());
         if (subscription.leaderEpoch() != leaderEpoch
@@ -47,8 +47,8 @@ final class FollowerStreams {
         closeStream(follower);
         follower.restartFrom(subscription, log.getCommittedOffset());
         follower.streamLost = false;
-        follower.sessionKind = session.getKind();
-        if (session.getKind() != SessionKind.LIVE) {
+        follower.connectionKind = sender.getKind();
+        if (sender.getKind() != ConnectionKind.LIVE) {
             if (follower.catchUpStartMs == ReplicaProgress.NOT_CATCHING_UP) {
                 follower.lag.recordCatchUp(replica.getShard().getTimeMs());
             }
@@ -56,7 +56,7 @@ final class FollowerStreams {
                     Math.min(follower.catchUpStartMs, replica.getShard().getTimeMs());
             listener.requestTick();
         }
-        OutboundStream stream = new OutboundStream(listener, session, follower, replica, subscription);
+        OutboundStream stream = new OutboundStream(listener, sender, follower, replica, subscription);
         streams.add(stream);
         stream.scheduleSend(0);
         return stream;
@@ -66,7 +66,7 @@ final class FollowerStreams {
     void closeStream(ReplicaProgress follower) {
         OutboundStream stream = findStream(follower);
         if (stream != null) {
-            stream.close(SessionKind.LIVE);
+            stream.close(ConnectionKind.LIVE);
         }
         streams.removeIf(OutboundStream::isClosed);
     }
@@ -120,13 +120,13 @@ final class FollowerStreams {
         return busy;
     }
 
-    /** Returns whether the ISR has k members and all its followers are subscribed on responsive sessions. */
+    /** Returns whether the ISR has k members and all its followers are subscribed on responsive connections. */
     boolean isFollowedByIsr() {
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
             OutboundStream stream = findStream(follower);
             if (follower.inIsr
                     && follower.brokerId != replica.getShard().getBrokerId()
-                    && (stream == null || !stream.getSession().hasRecentResponse())) {
+                    && (stream == null || !stream.getSender().hasRecentResponse())) {
                 return false;
             }
         }
@@ -142,7 +142,7 @@ final class FollowerStreams {
         for (ReplicaProgress follower : replicaSet.getReplicas()) {
             if (follower.isRequired() && follower.brokerId != replica.getShard().getBrokerId()) {
                 OutboundStream stream = findStream(follower);
-                followed &= stream != null && stream.getSession().requireResponseAfter(timeNanos);
+                followed &= stream != null && stream.getSender().requireResponseAfter(timeNanos);
             }
         }
         return followed && replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
@@ -150,12 +150,12 @@ final class FollowerStreams {
 
     private void updateLag(ReplicaProgress follower, long nowMs) {
         OutboundStream stream = findStream(follower);
-        FollowerSession session = stream != null ? stream.getSession() : findSilentSession(follower);
+        ReplicationSender sender = stream != null ? stream.getSender() : findSilentSender(follower);
         long silenceMs = 0;
         long timeoutMs = follower.subscription == null ? getSubscriptionTimeoutMs() : LagDetector.BASE_TIMEOUT_MS;
-        if (session != null) {
-            silenceMs = session.getSilenceMs();
-            timeoutMs = session.getLagTimeoutMs();
+        if (sender != null) {
+            silenceMs = sender.getSilenceMs();
+            timeoutMs = sender.getLagTimeoutMs();
         }
         follower.lag.updateStatus(nowMs, follower.receivedOffset, log.getEndOffset(), silenceMs, timeoutMs);
     }
@@ -165,12 +165,12 @@ final class FollowerStreams {
         return isNewPartition ? LagDetector.CREATION_TIMEOUT_MS : LagDetector.SUBSCRIPTION_TIMEOUT_MS;
     }
 
-    /** A follower that has timed out on the session of other partitions gets no further time to subscribe to this one. */
-    private @Nullable FollowerSession findSilentSession(ReplicaProgress follower) {
+    /** A follower that has timed out on the connection of other partitions gets no further time to subscribe to this one. */
+    private @Nullable ReplicationSender findSilentSender(ReplicaProgress follower) {
         if (follower.receivedOffset == log.getEndOffset()) {
             return null;
         }
-        FollowerSession session = sessions.findLiveSession(follower.brokerId);
-        return session != null && session.getSilenceMs() > session.getLagTimeoutMs() ? session : null;
+        ReplicationSender sender = senders.findLiveSender(follower.brokerId);
+        return sender != null && sender.getSilenceMs() > sender.getLagTimeoutMs() ? sender : null;
     }
 }

@@ -5,7 +5,7 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -132,11 +132,11 @@ final class IsrPolicy {
     /**
      * The report must be from the current partition epoch, on which the proposal is conditional. An older report could
      * describe a log that was deleted when a reassignment removed the follower temporarily. A throttled follower first
-     * moves to the live session, because the high watermark must not wait for a throttle.
+     * moves to the live connection, because the high watermark must not wait for a throttle.
      */
     boolean hasCaughtUp(ReplicaProgress follower) {
-        return follower.sessionKind != null
-                && follower.sessionKind != SessionKind.THROTTLED
+        return follower.connectionKind != null
+                && follower.connectionKind != ConnectionKind.THROTTLED
                 && follower.reportedPartitionEpoch == replica.getInfo().partitionEpoch()
                 && follower.durableOffset >= follower.admissionOffset
                 && follower.durableStartOffset >= admissionStartOffset

@@ -39,7 +39,7 @@ final class LagDetector {
     }
 
     /**
-     * {@code silenceMs} is how long the follower's session has left any message unanswered. Without it, each partition
+     * {@code silenceMs} is how long the follower's connection has left any message unanswered. Without it, each partition
      * would start its own timeout at its next append, and a producer's connection would wait for them in series.
      */
     void updateStatus(long nowMs, long receivedOffset, long endOffset, long silenceMs, long timeoutMs) {

@@ -12,7 +12,7 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -52,14 +52,14 @@ public final class Leader implements OutboundStream.Listener {
     private boolean resigned;
 
     /** Appends the epoch marker. */
-    public Leader(ReplicaState replica, ProposalBatcher batcher, FollowerSessions sessions) {
+    public Leader(ReplicaState replica, ProposalBatcher batcher, ReplicationSenders senders) {
         this.replica = replica;
         this.shard = replica.getShard();
         this.log = replica.getLog();
         this.epoch = replica.getInfo().leaderEpoch();
         this.proposer = new IsrProposer(replica, batcher);
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer);
-        this.streams = new FollowerStreams(this, replica, replicaSet, sessions);
+        this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
@@ -100,7 +100,7 @@ public final class Leader implements OutboundStream.Listener {
                 && shard.hasLease()
                 && shard.getImage().clusterVersion() >= ClusterVersion.SLOTS
                 && follower.inIsr
-                && follower.sessionKind == SessionKind.LIVE
+                && follower.connectionKind == ConnectionKind.LIVE
                 && replica.getInfo().isComplete(brokerId)
                 && broker.isAdmissible(replica.getInfo().getDirectoryId(brokerId))
                 && !broker.hasDamagedReplica(replica.getId());
@@ -120,9 +120,9 @@ public final class Leader implements OutboundStream.Listener {
         return handoverTarget != PartitionInfo.NO_BROKER && shard.getTimeMs() < drainStartMs + DRAIN_TIMEOUT_MS;
     }
 
-    /** See {@link FollowerSession.StreamSource}. */
-    public FollowerSession.@Nullable Stream openStream(Subscription subscription, FollowerSession session) {
-        return streams.openStream(subscription, session);
+    /** See {@link ReplicationSender.StreamSource}. */
+    public ReplicationSender.@Nullable Stream openStream(Subscription subscription, ReplicationSender sender) {
+        return streams.openStream(subscription, sender);
     }
 
     /** When this epoch began, in the shard's time. */

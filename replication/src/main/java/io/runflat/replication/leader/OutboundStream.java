@@ -1,14 +1,14 @@
 package io.runflat.replication.leader;
 
-import static io.runflat.replication.leader.FollowerSession.MAX_CHUNK_BYTES;
+import static io.runflat.replication.leader.ReplicationSender.MAX_CHUNK_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.LeaderMessages;
-import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogRanges;
@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends one partition's log to one follower, from the position of its subscription. */
-final class OutboundStream implements FollowerSession.Stream, BatchSink {
+final class OutboundStream implements ReplicationSender.Stream, BatchSink {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundStream.class);
     private static final int MAX_LIVE_BACKLOG_CHUNKS = 8;
 
@@ -40,7 +40,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
 
     private final Listener listener;
     private final ReplicaState replica;
-    private final FollowerSession session;
+    private final ReplicationSender sender;
     private final ReplicaProgress follower;
     private final PartitionLog log;
     private final long id;
@@ -58,19 +58,19 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
 
     private boolean queued;
     private boolean closed;
-    private @Nullable SessionKind nextSession;
+    private @Nullable ConnectionKind nextKind;
     private @Nullable ByteBuf currentMessage;
     private @Nullable SnapshotSender snapshotSender;
 
     OutboundStream(
             Listener listener,
-            FollowerSession session,
+            ReplicationSender sender,
             ReplicaProgress follower,
             ReplicaState replica,
             Subscription subscription) {
         this.listener = listener;
         this.replica = replica;
-        this.session = session;
+        this.sender = sender;
         this.follower = follower;
         this.log = replica.getLog();
         this.id = subscription.streamId();
@@ -78,8 +78,8 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         this.sentOffset = subscription.end().offset();
     }
 
-    FollowerSession getSession() {
-        return session;
+    ReplicationSender getSender() {
+        return sender;
     }
 
     int getFollowerId() {
@@ -95,10 +95,10 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
     }
 
     void scheduleSend(int addedBytes) {
-        session.addExpectedBytes(addedBytes);
+        sender.addExpectedBytes(addedBytes);
         if (!queued) {
             queued = true;
-            session.enqueueStream(this);
+            sender.enqueueStream(this);
         }
     }
 
@@ -144,31 +144,31 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
     @Override
     public void onLost(boolean connectionClosed) {
         closed = true;
-        follower.sessionKind = null;
+        follower.connectionKind = null;
         // An ISR member also unsubscribes when it applies an election before this leader does.
         follower.streamLost = connectionClosed;
         listener.onStreamLost();
     }
 
     /** Ends the stream and tells the follower where to subscribe again. The log is not used afterwards. */
-    void close(SessionKind sessionKind) {
-        detachFromSession();
-        nextSession = sessionKind;
+    void close(ConnectionKind connectionKind) {
+        detachFromSender();
+        nextKind = connectionKind;
         scheduleSend(0);
     }
 
-    private void detachFromSession() {
+    private void detachFromSender() {
         closed = true;
-        follower.sessionKind = null;
-        session.removeStream(id);
+        follower.connectionKind = null;
+        sender.removeStream(id);
     }
 
     @Override
     public void writeEntries(ByteBuf message) {
         queued = false;
         if (closed) {
-            if (nextSession != null) {
-                LeaderMessages.writeStreamClosed(message, id, nextSession);
+            if (nextKind != null) {
+                LeaderMessages.writeStreamClosed(message, id, nextKind);
             }
             return;
         }
@@ -200,7 +200,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
             snapshotSender = new SnapshotSender(log.createSnapshot());
         } else if (epochEnd.epoch() != sentEpoch || epochEnd.offset() < sentOffset) {
             LeaderMessages.writeDiverged(message, id, epochEnd);
-            detachFromSession();
+            detachFromSender();
         }
         return !closed;
     }
@@ -213,7 +213,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
             snapshotSender = snapshot.start().offset() > sentOffset ? new SnapshotSender(snapshot) : null;
         }
         if (snapshotSender == null
-                && session.getKind() != SessionKind.LIVE
+                && sender.getKind() != ConnectionKind.LIVE
                 && TailJoinPolicy.shouldSkip(replica, follower, sentOffset)) {
             skipping = true;
             snapshotSender = new SnapshotSender(log.createCommittedSnapshot());
@@ -223,7 +223,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         if (snapshotSender == null) {
             return true;
         }
-        if (!snapshotSender.writeNextPiece(message, id, session.getProtocolVersion())) {
+        if (!snapshotSender.writeNextPiece(message, id, sender.getProtocolVersion())) {
             LOG.warn(
                     "The producer history of {} is too large for a follower of an older release; upgrade that broker",
                     log.getPartitionId());
@@ -235,7 +235,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         }
         if (skipping) {
             follower.catchUpStartMs = ReplicaProgress.NOT_CATCHING_UP;
-            close(SessionKind.LIVE);
+            close(ConnectionKind.LIVE);
             return false;
         }
         CodeProbes.recordHit("replication.snapshot_sent");
@@ -314,7 +314,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
     /** Protocol version 1 has no entry for it, so it gets a placeholder batch in the data entry at {@code batchesIndex}. */
     private void writeLostRange(ByteBuf message, int batchesIndex, LostRange lost) {
         CodeProbes.recordHit("replication.lost_range_sent");
-        if (session.getProtocolVersion() == 1) {
+        if (sender.getProtocolVersion() == 1) {
             lost.writePlaceholder(message, sentEpoch);
             LeaderMessages.finishData(message, batchesIndex);
         } else {
@@ -331,11 +331,11 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
 
     private void continueStream(ReadStatus status) {
         boolean atLogEnd = sentOffset == log.getEndOffset();
-        if (session.getKind() != SessionKind.LIVE && atLogEnd) {
-            close(SessionKind.LIVE);
-        } else if (session.getKind() == SessionKind.LIVE && !follower.isRequired() && hasBacklog(status)) {
+        if (sender.getKind() != ConnectionKind.LIVE && atLogEnd) {
+            close(ConnectionKind.LIVE);
+        } else if (sender.getKind() == ConnectionKind.LIVE && !follower.isRequired() && hasBacklog(status)) {
             CodeProbes.recordHit("replication.moved_to_catch_up");
-            close(SessionKind.CATCH_UP);
+            close(ConnectionKind.CATCH_UP);
         } else if (status == ReadStatus.FAILED) {
             listener.requestTick();
         } else if (status == ReadStatus.OK && !atLogEnd) {
@@ -343,7 +343,7 @@ final class OutboundStream implements FollowerSession.Stream, BatchSink {
         }
     }
 
-    /** A few chunks of backlog stay on the live session, since they build up during the move from catch-up. */
+    /** A few chunks of backlog stay on the live connection, since they build up during the move from catch-up. */
     private boolean hasBacklog(ReadStatus status) {
         backlogChunkCount = sentOffset < log.getCommittedOffset() ? backlogChunkCount + 1 : 0;
         return status != ReadStatus.OK || backlogChunkCount > MAX_LIVE_BACKLOG_CHUNKS;

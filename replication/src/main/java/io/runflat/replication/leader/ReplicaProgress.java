@@ -2,7 +2,7 @@ package io.runflat.replication.leader;
 
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +36,9 @@ final class ReplicaProgress {
     /** The offset that must be durable before admission: it covers all that an earlier incarnation acknowledged. */
     long admissionOffset;
 
-    /** The session of the open stream, or null without one. */
+    /** The connection of the open stream, or null without one. */
     @Nullable
-    SessionKind sessionKind;
+    ConnectionKind connectionKind;
     /** When it opened its first catch-up stream since it last skipped or reached the high watermark. */
     long catchUpStartMs = NOT_CATCHING_UP;
 

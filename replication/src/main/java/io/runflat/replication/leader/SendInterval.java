@@ -1,8 +1,8 @@
 package io.runflat.replication.leader;
 
 /**
- * The minimum time between two messages of a session. A message costs its follower a wake-up, a WAL commit and a report, and
- * its commit costs each consumer a Fetch, so a busy session sends fewer and larger ones.
+ * The minimum time between two messages of a connection. A message costs its follower a wake-up, a WAL commit and a report, and
+ * its commit costs each consumer a Fetch, so a busy connection sends fewer and larger ones.
  */
 final class SendInterval {
     private static final long MAX_NANOS = 5_000_000;

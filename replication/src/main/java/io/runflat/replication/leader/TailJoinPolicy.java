@@ -12,7 +12,7 @@ import io.runflat.storage.PartitionLog;
  * a durable copy of records that it does not hold.
  */
 final class TailJoinPolicy {
-    /** Bounds the time until a follower can be admitted, however many partitions share its catch-up session. */
+    /** Bounds the time until a follower can be admitted, however many partitions share its catch-up connection. */
     private static final long CATCH_UP_TIMEOUT_MS = 1_000;
 
     private TailJoinPolicy() {}

@@ -50,8 +50,8 @@ public final class LeaderMessages {
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
         void onDiverged(long streamId, LogPosition epochEnd);
 
-        /** Ends the stream and names the session on which to subscribe again. */
-        void onStreamClosed(long streamId, SessionKind nextSession);
+        /** Ends the stream and names the connection on which to subscribe again. */
+        void onStreamClosed(long streamId, ConnectionKind nextKind);
     }
 
     private LeaderMessages() {}
@@ -108,8 +108,8 @@ public final class LeaderMessages {
         Fields.writePosition(Fields.writeEntryHeader(message, DIVERGED, streamId), epochEnd);
     }
 
-    public static void writeStreamClosed(ByteBuf message, long streamId, SessionKind nextSession) {
-        Fields.writeEntryHeader(message, CLOSED, streamId).writeBoolean(nextSession == SessionKind.LIVE);
+    public static void writeStreamClosed(ByteBuf message, long streamId, ConnectionKind nextKind) {
+        Fields.writeEntryHeader(message, CLOSED, streamId).writeBoolean(nextKind == ConnectionKind.LIVE);
     }
 
     public static void readMessage(ByteBuf message, Handler handler) {
@@ -135,7 +135,8 @@ public final class LeaderMessages {
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {
                     Fields.requireBytes(message, Byte.BYTES);
-                    handler.onStreamClosed(streamId, message.readBoolean() ? SessionKind.LIVE : SessionKind.CATCH_UP);
+                    handler.onStreamClosed(
+                            streamId, message.readBoolean() ? ConnectionKind.LIVE : ConnectionKind.CATCH_UP);
                 }
                 default -> throw new MalformedDataException("Unknown leader entry type " + type);
             }

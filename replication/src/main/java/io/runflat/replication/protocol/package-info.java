@@ -1,7 +1,7 @@
 /**
  * The wire format between followers and leaders.
  *
- * <p>A follower shard holds one session with each leader shard. A session multiplexes one stream per partition. Each
+ * <p>A follower shard holds one connection with each leader shard. A connection multiplexes one stream per partition. Each
  * message is a header and any number of entries, so its cost follows the partitions that changed.
  */
 @NullMarked

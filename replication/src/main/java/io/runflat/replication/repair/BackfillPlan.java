@@ -1,6 +1,6 @@
 package io.runflat.replication.repair;
 
-import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.OffsetRange;
@@ -28,8 +28,8 @@ final class BackfillPlan implements FetchPlan {
     }
 
     @Override
-    public RepairRequest.Purpose getPurpose() {
-        return replica.isThrottled() ? RepairRequest.Purpose.THROTTLED : RepairRequest.Purpose.BACKGROUND;
+    public RangeRequest.Purpose getPurpose() {
+        return replica.isThrottled() ? RangeRequest.Purpose.THROTTLED : RangeRequest.Purpose.BACKGROUND;
     }
 
     @Override
@@ -60,7 +60,7 @@ final class BackfillPlan implements FetchPlan {
         if (target == null) {
             return;
         }
-        if (target.anchorOffset() != RepairRequest.NO_ANCHOR) {
+        if (target.anchorOffset() != RangeRequest.NO_ANCHOR) {
             window =
                     new OffsetRange(result.range().startOffset(), target.range().endOffset());
         }
@@ -70,7 +70,7 @@ final class BackfillPlan implements FetchPlan {
     private RangeFetch.@Nullable Target chooseNextTarget() {
         List<OffsetRange> inWindow = listAbsentRanges(nextOffset, window.endOffset());
         if (!inWindow.isEmpty()) {
-            return new RangeFetch.Target(inWindow.getFirst(), RepairRequest.NO_ANCHOR);
+            return new RangeFetch.Target(inWindow.getFirst(), RangeRequest.NO_ANCHOR);
         }
         List<OffsetRange> older = listAbsentRanges(0, window.startOffset());
         return older.isEmpty()

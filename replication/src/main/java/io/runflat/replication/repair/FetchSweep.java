@@ -15,8 +15,8 @@ final class FetchSweep {
 
     private final ReplicaState replica;
     private final FetchPlan plan;
-    private final Supplier<RepairScheduler.StepQueue> queueSource;
-    private final RepairPeers peers;
+    private final Supplier<RangeFetchScheduler.StepQueue> queueSource;
+    private final RangePeers peers;
     private final LongConsumer onSweepCopied;
 
     private @Nullable RangeFetch fetch;
@@ -30,8 +30,8 @@ final class FetchSweep {
     FetchSweep(
             ReplicaState replica,
             FetchPlan plan,
-            Supplier<RepairScheduler.StepQueue> queueSource,
-            RepairPeers peers,
+            Supplier<RangeFetchScheduler.StepQueue> queueSource,
+            RangePeers peers,
             LongConsumer onSweepCopied) {
         this.replica = replica;
         this.plan = plan;
@@ -79,11 +79,11 @@ final class FetchSweep {
     }
 
     private void submitFetch() {
-        RepairScheduler.StepQueue queue = queueSource.get();
+        RangeFetchScheduler.StepQueue queue = queueSource.get();
         queue.submitStep(() -> startFetch(queue));
     }
 
-    private void startFetch(RepairScheduler.StepQueue queue) {
+    private void startFetch(RangeFetchScheduler.StepQueue queue) {
         RangeFetch.Target target =
                 stopped || replica.getDirectory().getHealth() == DirectoryHealth.FAILED ? null : plan.chooseTarget();
         if (target == null) {
@@ -95,7 +95,7 @@ final class FetchSweep {
         }
     }
 
-    private void completeFetch(RepairScheduler.StepQueue queue, RangeFetch.Result result) {
+    private void completeFetch(RangeFetchScheduler.StepQueue queue, RangeFetch.Result result) {
         fetch = null;
         if (result.copiedBytes() > 0) {
             CodeProbes.recordHit("replication.range_repaired");

@@ -3,9 +3,9 @@ package io.runflat.replication.repair;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.RepairRequest.Purpose;
-import io.runflat.replication.protocol.RepairResponse;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.protocol.RangeRequest.Purpose;
+import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.CompactionState;
@@ -40,7 +40,7 @@ final class RangeFetch {
     /**
      * What to fetch.
      *
-     * @param anchorOffset see {@link RepairRequest}
+     * @param anchorOffset see {@link RangeRequest}
      * @param maxBytes the fetch ends once it has received this much
      */
     record Target(OffsetRange range, long anchorOffset, long maxBytes) {
@@ -70,7 +70,7 @@ final class RangeFetch {
 
     private final ReplicaState replica;
     private final PartitionLog log;
-    private final RepairPeers peers;
+    private final RangePeers peers;
     private final Queue<BrokerInfo> remainingPeers;
     private final Policy policy;
     private final long maxBytes;
@@ -98,7 +98,7 @@ final class RangeFetch {
     private boolean requestOpen;
     private boolean finished;
 
-    RangeFetch(ReplicaState replica, RepairPeers peers, Policy policy, Target target, Consumer<Result> callback) {
+    RangeFetch(ReplicaState replica, RangePeers peers, Policy policy, Target target, Consumer<Result> callback) {
         this.policy = policy;
         this.maxBytes = target.maxBytes();
         this.partitionEpoch = replica.getInfo().partitionEpoch();
@@ -154,14 +154,14 @@ final class RangeFetch {
         shard.waitForThrottle(
                 shard.getFollowerThrottle(), () -> !finished && policy.getPurpose() == Purpose.THROTTLED, () -> {
                     if (!finished) {
-                        RepairRequest request = new RepairRequest(
+                        RangeRequest request = new RangeRequest(
                                 replica.getId(), nextOffset, endOffset, anchorOffset, policy.getPurpose());
                         peers.sendRequest(peer, request, response -> completeRequest(peer, request, response));
                     }
                 });
     }
 
-    private void completeRequest(BrokerInfo peer, RepairRequest request, RepairResponse response) {
+    private void completeRequest(BrokerInfo peer, RangeRequest request, RangeResponse response) {
         requestOpen = false;
         if (request.purpose() == Purpose.THROTTLED) {
             replica.getShard().getFollowerThrottle().chargeBytes(response.getDataBytes());
@@ -172,14 +172,14 @@ final class RangeFetch {
         }
     }
 
-    private void handleResponse(int peerId, RepairResponse response) {
+    private void handleResponse(int peerId, RangeResponse response) {
         if (response.startOffset() > Math.max(nextOffset, log.getStartOffset())) {
             // Retention or an explicit deletion has already deleted the data below that offset.
             CodeProbes.recordHit("replication.repair_below_peer_start");
             log.advanceStartOffset(Math.min(response.startOffset(), log.getCommittedOffset()), () -> {});
         }
-        if (anchorOffset != RepairRequest.NO_ANCHOR && !(response.data() instanceof RangeData.Unavailable)) {
-            anchorOffset = RepairRequest.NO_ANCHOR;
+        if (anchorOffset != RangeRequest.NO_ANCHOR && !(response.data() instanceof RangeData.Unavailable)) {
+            anchorOffset = RangeRequest.NO_ANCHOR;
             startOffset = response.offset();
             nextOffset = startOffset;
         }

@@ -1,6 +1,6 @@
 package io.runflat.replication.repair;
 
-import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
@@ -29,8 +29,8 @@ final class ReaderPlan implements FetchPlan {
     }
 
     @Override
-    public RepairRequest.Purpose getPurpose() {
-        return RepairRequest.Purpose.READER;
+    public RangeRequest.Purpose getPurpose() {
+        return RangeRequest.Purpose.READER;
     }
 
     @Override
@@ -46,7 +46,7 @@ final class ReaderPlan implements FetchPlan {
     @Override
     public RangeFetch.@Nullable Target chooseTarget() {
         OffsetRange range = hasFailed ? null : findRequestedRange();
-        return range == null ? null : new RangeFetch.Target(range, RepairRequest.NO_ANCHOR, fetchBytes);
+        return range == null ? null : new RangeFetch.Target(range, RangeRequest.NO_ANCHOR, fetchBytes);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.runflat.replication.repair;
 
-import io.runflat.replication.protocol.RepairRequest;
+import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
@@ -45,7 +45,7 @@ final class RepairPlan implements FetchPlan {
         long startOffset = Math.max(nextOffset, damaged.startOffset());
         long endOffset =
                 adjacentRepairCount < MAX_ADJACENT_REPAIRS ? damaged.endOffset() : findHeldEnd(damaged.endOffset());
-        return new RangeFetch.Target(new OffsetRange(startOffset, endOffset), RepairRequest.NO_ANCHOR);
+        return new RangeFetch.Target(new OffsetRange(startOffset, endOffset), RangeRequest.NO_ANCHOR);
     }
 
     @Override

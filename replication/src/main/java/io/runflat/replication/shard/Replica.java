@@ -13,12 +13,12 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.admission.AppendAdmission;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.follower.Follower;
-import io.runflat.replication.follower.LeaderSessions;
-import io.runflat.replication.leader.FollowerSessions;
+import io.runflat.replication.follower.ReplicationReceivers;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
-import io.runflat.replication.repair.RangeRepairer;
-import io.runflat.replication.repair.RepairScheduler;
+import io.runflat.replication.leader.ReplicationSenders;
+import io.runflat.replication.repair.RangeFetchScheduler;
+import io.runflat.replication.repair.RangeFetcher;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
@@ -34,10 +34,10 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final ReplicaState state;
     private final PartitionLog log;
     private final ProposalBatcher proposals;
-    private final LeaderSessions leaderSessions;
-    private final FollowerSessions followerSessions;
+    private final ReplicationReceivers receivers;
+    private final ReplicationSenders senders;
     private final AppendAdmission admission;
-    private final RangeRepairer repairer;
+    private final RangeFetcher rangeFetcher;
 
     private @Nullable Leader leader;
     private @Nullable Follower follower;
@@ -46,21 +46,21 @@ final class Replica implements Partition, PartitionLog.Listener {
     Replica(
             ReplicaState state,
             ProposalBatcher proposals,
-            LeaderSessions leaderSessions,
-            FollowerSessions followerSessions,
-            RepairScheduler repairs,
+            ReplicationReceivers receivers,
+            ReplicationSenders senders,
+            RangeFetchScheduler repairs,
             BatchForwarder forwarder) {
         this.state = state;
         this.log = state.getLog();
         this.proposals = proposals;
-        this.leaderSessions = leaderSessions;
-        this.followerSessions = followerSessions;
+        this.receivers = receivers;
+        this.senders = senders;
         this.admission = new AppendAdmission(state, forwarder, this::findLeader, this::isLeadershipExpected);
-        this.repairer = new RangeRepairer(state, repairs);
+        this.rangeFetcher = new RangeFetcher(state, repairs);
         log.setListener(this);
         applyConfig();
         startRole();
-        repairer.requestRepair();
+        rangeFetcher.requestRepair();
     }
 
     ReplicaState getState() {
@@ -73,7 +73,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     long getRemainingBackfillBytes() {
-        return Math.max(0, log.getRanges().getAbsentBytes() - repairer.getPendingBackfillBytes());
+        return Math.max(0, log.getRanges().getAbsentBytes() - rangeFetcher.getPendingBackfillBytes());
     }
 
     void applyTopic(TopicInfo topic) {
@@ -100,7 +100,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         } else if (follower != null) {
             follower.onPartitionEpochChanged();
         }
-        repairer.requestBackfill();
+        rangeFetcher.requestBackfill();
         admission.decideWaitingBatches();
         state.notifyListeners();
     }
@@ -109,7 +109,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     void close() {
         closed = true;
         stopRole();
-        repairer.stop();
+        rangeFetcher.stop();
         admission.decideWaitingBatches();
         state.notifyListeners();
     }
@@ -127,9 +127,9 @@ final class Replica implements Partition, PartitionLog.Listener {
     private void startRole() {
         int leaderId = state.getInfo().leader();
         if (leaderId == state.getShard().getBrokerId()) {
-            leader = new Leader(state, proposals, followerSessions);
+            leader = new Leader(state, proposals, senders);
         } else if (leaderId != PartitionInfo.NO_BROKER) {
-            follower = new Follower(state, leaderSessions, repairer::requestBackfill);
+            follower = new Follower(state, receivers, rangeFetcher::requestBackfill);
         }
     }
 
@@ -166,12 +166,12 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public void onCorruptionFound(long startOffset, long endOffset) {
-        repairer.requestRepair();
+        rangeFetcher.requestRepair();
     }
 
     @Override
     public void onStaleRangeFound() {
-        repairer.requestRepair();
+        rangeFetcher.requestRepair();
     }
 
     @Override
@@ -284,7 +284,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         ReadStatus status =
                 offset >= endOffset ? ReadStatus.OK : log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
         if (status == ReadStatus.ABSENT) {
-            repairer.fetchForReader(offset);
+            rangeFetcher.fetchForReader(offset);
             return ReadStatus.PENDING;
         }
         return status;

@@ -14,17 +14,17 @@ import io.runflat.replication.Shard;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.admission.ForwardingService;
 import io.runflat.replication.compaction.ShardCompactor;
-import io.runflat.replication.follower.LeaderSessions;
-import io.runflat.replication.leader.FollowerSession;
-import io.runflat.replication.leader.FollowerSessions;
+import io.runflat.replication.follower.ReplicationReceivers;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
+import io.runflat.replication.leader.ReplicationSender;
+import io.runflat.replication.leader.ReplicationSenders;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.ForwardingMessages;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
-import io.runflat.replication.repair.RepairScheduler;
-import io.runflat.replication.repair.RepairService;
+import io.runflat.replication.repair.RangeFetchScheduler;
+import io.runflat.replication.repair.RangeService;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.status.BackfillTracker;
@@ -51,18 +51,18 @@ final class ReplicaShard implements Shard {
     private final int shardCount;
     private final ShardContext context;
     private final ShardLogs logs;
-    private final RepairScheduler repairs;
+    private final RangeFetchScheduler repairs;
     private final BatchForwarder forwarder;
     private final ShardCompactor compactor;
     private final ProposalBatcher proposals;
-    private final LeaderSessions leaderSessions;
-    private final FollowerSessions followerSessions;
+    private final ReplicationReceivers receivers;
+    private final ReplicationSenders senders;
     private final PositionReporter positionReporter;
     private final Map<PartitionId, Replica> replicas = new LinkedHashMap<>();
     /** Opens replicas and deletes logs. Each step follows the image of the time at which it runs. */
     private final SlicedWork pendingChanges;
 
-    private final Set<RepairService> repairServices = new LinkedHashSet<>();
+    private final Set<RangeService> repairServices = new LinkedHashSet<>();
     private final Set<PartitionId> pendingIds = new HashSet<>();
     private final List<Consumer<Partition>> replicaListeners = new ArrayList<>();
 
@@ -80,25 +80,23 @@ final class ReplicaShard implements Shard {
         this.context = context;
         this.logs = logs;
         this.proposals = new ProposalBatcher(context, controller);
-        this.repairs = new RepairScheduler(context.getLoop(), transport);
+        this.repairs = new RangeFetchScheduler(context.getLoop(), transport);
         this.forwarder = new BatchForwarder(context, transport);
-        this.leaderSessions = new LeaderSessions(context, transport);
-        this.followerSessions = new FollowerSessions(context, this::openStream);
+        this.receivers = new ReplicationReceivers(context, transport);
+        this.senders = new ReplicationSenders(context, this::openStream);
         this.positionReporter = new PositionReporter(context, controller, replicas.values());
         EventLoop loop = context.getLoop();
         transport.registerService(
                 ForwardingMessages.getServiceName(index), loop, connection -> new ForwardingService(this, connection));
-        this.pendingChanges = new SlicedWork(loop, SLICE_REPLICA_COUNT, followerSessions::onImageApplied);
-        for (SessionKind kind : SessionKind.values()) {
+        this.pendingChanges = new SlicedWork(loop, SLICE_REPLICA_COUNT, senders::onImageApplied);
+        for (ConnectionKind kind : ConnectionKind.values()) {
             transport.registerService(
-                    kind.getServiceName(index),
-                    loop,
-                    connection -> followerSessions.acceptConnection(kind, connection));
+                    kind.getServiceName(index), loop, connection -> senders.acceptConnection(kind, connection));
         }
         transport.registerService(
-                RepairRequest.getServiceName(index),
+                RangeRequest.getServiceName(index),
                 loop,
-                connection -> new RepairService(context, connection, this::findLog, repairServices));
+                connection -> new RangeService(context, connection, this::findLog, repairServices));
     }
 
     void startSampling(BackfillTracker tracker) {
@@ -117,7 +115,7 @@ final class ReplicaShard implements Shard {
     /** Thread-safe. */
     void stopReads() {
         context.stopReads();
-        getLoop().execute(() -> List.copyOf(repairServices).forEach(RepairService::close));
+        getLoop().execute(() -> List.copyOf(repairServices).forEach(RangeService::close));
     }
 
     /** Thread-safe. */
@@ -165,7 +163,7 @@ final class ReplicaShard implements Shard {
                 }
             }
         }
-        followerSessions.onImageApplied();
+        senders.onImageApplied();
     }
 
     /** Returns whether a replica was removed. */
@@ -222,7 +220,7 @@ final class ReplicaShard implements Shard {
     private void openReplica(TopicInfo topic, PartitionId partitionId) {
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
-            Replica replica = new Replica(state, proposals, leaderSessions, followerSessions, repairs, forwarder);
+            Replica replica = new Replica(state, proposals, receivers, senders, repairs, forwarder);
             replicas.put(partitionId, replica);
             compactor.updateReplica(state);
             replicaListeners.forEach(listener -> listener.accept(replica));
@@ -262,10 +260,10 @@ final class ReplicaShard implements Shard {
         return info != null && info.replicas().contains(context.getBrokerId());
     }
 
-    private FollowerSession.@Nullable Stream openStream(Subscription subscription, FollowerSession session) {
+    private ReplicationSender.@Nullable Stream openStream(Subscription subscription, ReplicationSender input) {
         Replica replica = replicas.get(subscription.partitionId());
         Leader leader = replica == null ? null : replica.findLeader();
-        return leader == null ? null : leader.openStream(subscription, session);
+        return leader == null ? null : leader.openStream(subscription, input);
     }
 
     private @Nullable PartitionLog findLog(PartitionId partitionId) {

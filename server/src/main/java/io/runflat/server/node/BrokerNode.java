@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
-/** A broker without its Kafka front end: storage, replication, groups and the controller session. Thread-safe. */
+/** A broker without its Kafka front end: storage, replication, groups and the broker session. Thread-safe. */
 public final class BrokerNode {
     public static final long HANDOVER_TIMEOUT_MS = 10_000;
 
@@ -102,7 +102,7 @@ public final class BrokerNode {
         return lifecycle.shutDown(HANDOVER_TIMEOUT_MS);
     }
 
-    /** Ends the controller session and writes what is pending. Does not complete while a disk is stalled. */
+    /** Ends the broker session and writes what is pending. Does not complete while a disk is stalled. */
     public CompletableFuture<Void> close() {
         // Once the session is closed, the controller assumes that this process has ended, and waits for none of its
         // leases.

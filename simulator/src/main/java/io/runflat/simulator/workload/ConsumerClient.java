@@ -37,7 +37,7 @@ public final class ConsumerClient extends SimulatedClient {
     final boolean seeking;
 
     private final List<ConsumerPartition> partitions;
-    private final Map<Integer, BrokerSession> sessionsByBrokerId = new HashMap<>();
+    private final Map<Integer, BrokerFetcher> fetchersByBrokerId = new HashMap<>();
     private final int partitionMaxBytes;
     private final String rack;
 
@@ -77,7 +77,7 @@ public final class ConsumerClient extends SimulatedClient {
             }
         }
         partitionsByBrokerId.forEach((brokerId, fetchable) ->
-                sessionsByBrokerId.computeIfAbsent(brokerId, BrokerSession::new).sendFetch(fetchable));
+                fetchersByBrokerId.computeIfAbsent(brokerId, BrokerFetcher::new).sendFetch(fetchable));
     }
 
     @Override
@@ -86,7 +86,7 @@ public final class ConsumerClient extends SimulatedClient {
     }
 
     /** With a fetch session, a request names only the partitions whose position has changed. */
-    private final class BrokerSession {
+    private final class BrokerFetcher {
         private static final int INITIAL_EPOCH = 0;
         private static final int SESSIONLESS_EPOCH = -1;
 
@@ -97,7 +97,7 @@ public final class ConsumerClient extends SimulatedClient {
         private int sessionEpoch = INITIAL_EPOCH;
         private boolean inFlight;
 
-        BrokerSession(int brokerId) {
+        BrokerFetcher(int brokerId) {
             this.brokerId = brokerId;
         }
 

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** Bounds the running fetches of one shard, and with them their memory. Each kind of fetch has its own queue, so none waits for a slower kind. */
-public final class RepairScheduler {
+public final class RangeFetchScheduler {
     private static final int MAX_RUNNING_REPAIRS = 2;
     private static final int MAX_RUNNING_BACKFILLS = 4;
     private static final int MAX_RUNNING_READER_FETCHES = 2;
@@ -48,7 +48,7 @@ public final class RepairScheduler {
     final StepQueue throttledBackfills;
     final StepQueue readerFetches;
 
-    public RepairScheduler(EventLoop loop, Transport transport) {
+    public RangeFetchScheduler(EventLoop loop, Transport transport) {
         this.transport = transport;
         this.repairs = new StepQueue(loop, MAX_RUNNING_REPAIRS);
         this.backfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);

@@ -2,8 +2,8 @@ package io.runflat.replication.repair;
 
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.RepairResponse;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.transport.Transport;
@@ -14,13 +14,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The other replicas of one partition, and a connection to the one that was asked last. */
-final class RepairPeers {
+final class RangePeers {
     private final ReplicaState replica;
     private final Transport transport;
     private final long timeoutMs;
-    private @Nullable RepairClient client;
+    private @Nullable RangeClient client;
 
-    RepairPeers(ReplicaState replica, Transport transport, long timeoutMs) {
+    RangePeers(ReplicaState replica, Transport transport, long timeoutMs) {
         this.timeoutMs = timeoutMs;
         this.replica = replica;
         this.transport = transport;
@@ -43,12 +43,12 @@ final class RepairPeers {
                 .toList();
     }
 
-    void sendRequest(BrokerInfo peer, RepairRequest request, Consumer<RepairResponse> handler) {
-        RepairClient connected = client;
+    void sendRequest(BrokerInfo peer, RangeRequest request, Consumer<RangeResponse> handler) {
+        RangeClient connected = client;
         if (connected == null || !connected.isConnectedTo(peer.id())) {
             closeConnection();
             connected =
-                    new RepairClient(peer, replica.getId(), replica.getShard().getLoop(), transport);
+                    new RangeClient(peer, replica.getId(), replica.getShard().getLoop(), transport);
             client = connected;
         }
         connected.sendRequest(request, timeoutMs, handler);
@@ -56,7 +56,7 @@ final class RepairPeers {
 
     /** An open request gets an unavailable response. */
     void closeConnection() {
-        RepairClient previous = client;
+        RangeClient previous = client;
         client = null;
         if (previous != null) {
             previous.close();

@@ -3,7 +3,7 @@ package io.runflat.replication.protocol;
 import java.util.Locale;
 
 /** Catch-up has its own connection, so that a backlog never queues ahead of live data. */
-public enum SessionKind {
+public enum ConnectionKind {
     LIVE(4 * 1024 * 1024),
     CATCH_UP(1024 * 1024),
     /** Catch-up under an operator's rates. The follower chooses it, and both ends delay its credit. */
@@ -11,7 +11,7 @@ public enum SessionKind {
 
     private final int windowBytes;
 
-    SessionKind(int windowBytes) {
+    ConnectionKind(int windowBytes) {
         this.windowBytes = windowBytes;
     }
 

@@ -6,8 +6,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Fetches the corrupt, lost and absent ranges of one replica from its peers, whatever its role. */
-public final class RangeRepairer {
-    private static final Logger LOG = LoggerFactory.getLogger(RangeRepairer.class);
+public final class RangeFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(RangeFetcher.class);
     private static final long REPAIR_TIMEOUT_MS = 2_000;
 
     /** Many backfills may wait for the background budget of one busy peer. */
@@ -18,25 +18,25 @@ public final class RangeRepairer {
     private final FetchSweep backfill;
     private final FetchSweep readerFetch;
 
-    public RangeRepairer(ReplicaState replica, RepairScheduler scheduler) {
+    public RangeFetcher(ReplicaState replica, RangeFetchScheduler scheduler) {
         this.readerPlan = new ReaderPlan(replica.getLog());
         this.repair = new FetchSweep(
                 replica,
                 new RepairPlan(replica.getLog()),
                 () -> scheduler.repairs,
-                new RepairPeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
+                new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
                 sizeBytes -> LOG.warn("Repaired {} with {} bytes from its peers", replica, sizeBytes));
         this.backfill = new FetchSweep(
                 replica,
                 new BackfillPlan(replica),
                 () -> replica.isThrottled() ? scheduler.throttledBackfills : scheduler.backfills,
-                new RepairPeers(replica, scheduler.transport, BACKFILL_TIMEOUT_MS),
+                new RangePeers(replica, scheduler.transport, BACKFILL_TIMEOUT_MS),
                 sizeBytes -> LOG.debug("Backfilled {} with {} bytes from its peers", replica, sizeBytes));
         this.readerFetch = new FetchSweep(
                 replica,
                 readerPlan,
                 () -> scheduler.readerFetches,
-                new RepairPeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
+                new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
                 _ -> CodeProbes.recordHit("replication.fetched_for_reader"));
     }
 

@@ -5,9 +5,9 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.RepairRequest.Purpose;
-import io.runflat.replication.protocol.RepairResponse;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.protocol.RangeRequest.Purpose;
+import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
@@ -22,22 +22,22 @@ import org.jspecify.annotations.Nullable;
  * Answers the repair and backfill requests of one connection, whatever the role of the local replica. While a response
  * travels, it reads the data that the next request will ask for.
  */
-public final class RepairService implements ConnectionListener {
+public final class RangeService implements ConnectionListener {
     /** The response to one request, which may not have arrived yet. */
     private static final class PreparedResponse {
-        final RepairRequest request;
+        final RangeRequest request;
 
         /** Null until the read has ended. */
         @Nullable
         ByteBuf message;
 
         @Nullable
-        RepairRequest nextRequest;
+        RangeRequest nextRequest;
 
         int dataBytes;
         boolean isRequested;
 
-        PreparedResponse(RepairRequest request) {
+        PreparedResponse(RangeRequest request) {
             this.request = request;
         }
     }
@@ -45,16 +45,16 @@ public final class RepairService implements ConnectionListener {
     private final ShardContext shard;
     private final Connection connection;
     private final Function<PartitionId, @Nullable PartitionLog> logLookup;
-    private final Set<RepairService> openServices;
+    private final Set<RangeService> openServices;
     private @Nullable PreparedResponse prepared;
     private boolean closed;
 
     /** The service is an element of {@code openServices} until it is closed. */
-    public RepairService(
+    public RangeService(
             ShardContext shard,
             Connection connection,
             Function<PartitionId, @Nullable PartitionLog> logLookup,
-            Set<RepairService> openServices) {
+            Set<RangeService> openServices) {
         this.openServices = openServices;
         openServices.add(this);
         this.shard = shard;
@@ -64,7 +64,7 @@ public final class RepairService implements ConnectionListener {
 
     @Override
     public void onMessage(ByteBuf message) {
-        RepairRequest request = RepairRequest.readFrom(message, connection.getProtocolVersion());
+        RangeRequest request = RangeRequest.readFrom(message, connection.getProtocolVersion());
         if (prepared != null && prepared.isRequested) {
             throw new MalformedDataException("Repair request " + request + " arrived before the previous response");
         }
@@ -76,7 +76,7 @@ public final class RepairService implements ConnectionListener {
         sendIfReady(response);
     }
 
-    private PreparedResponse prepareResponse(RepairRequest request) {
+    private PreparedResponse prepareResponse(RangeRequest request) {
         discardResponse();
         PreparedResponse response = new PreparedResponse(request);
         prepared = response;
@@ -88,10 +88,10 @@ public final class RepairService implements ConnectionListener {
     }
 
     private void readRange(PreparedResponse response) {
-        RepairRequest request = response.request;
+        RangeRequest request = response.request;
         PartitionLog log = logLookup.apply(request.partitionId());
         if (log == null || closed) {
-            completeResponse(response, RepairResponse.createUnavailable(request.offset()));
+            completeResponse(response, RangeResponse.createUnavailable(request.offset()));
             return;
         }
         long offset = request.anchorOffset() > request.offset()
@@ -106,7 +106,7 @@ public final class RepairService implements ConnectionListener {
                                             .findEpochOfOffset(records.range().startOffset())
                                     : LogPosition.NO_EPOCH;
                             completeResponse(
-                                    response, new RepairResponse(log.getStartOffset(), offset, leaderEpoch, data));
+                                    response, new RangeResponse(log.getStartOffset(), offset, leaderEpoch, data));
                         });
     }
 
@@ -123,11 +123,11 @@ public final class RepairService implements ConnectionListener {
         discardResponse();
     }
 
-    private void completeResponse(PreparedResponse response, RepairResponse content) {
+    private void completeResponse(PreparedResponse response, RangeResponse content) {
         if (!response.equals(prepared)) {
             return;
         }
-        ByteBuf message = connection.allocateMessage(RepairResponse.MAX_HEADER_SIZE + content.getDataBytes());
+        ByteBuf message = connection.allocateMessage(RangeResponse.MAX_HEADER_SIZE + content.getDataBytes());
         content.writeTo(message, connection.getProtocolVersion());
         response.message = message;
         response.dataBytes = content.getDataBytes();
@@ -136,7 +136,7 @@ public final class RepairService implements ConnectionListener {
     }
 
     /** A fetch continues to the end of its range or of the segment. Version 1 names no end, and a throttled fetch needs no speed. */
-    private @Nullable RepairRequest predictNextRequest(RepairRequest request, RangeData data) {
+    private @Nullable RangeRequest predictNextRequest(RangeRequest request, RangeData data) {
         if (!(data instanceof RangeData.Records records)
                 || connection.getProtocolVersion() == 1
                 || request.purpose() == Purpose.THROTTLED) {
@@ -145,8 +145,7 @@ public final class RepairService implements ConnectionListener {
         long offset = records.range().endOffset();
         long endOffset = Math.min(request.endOffset(), records.heldEndOffset());
         return offset < endOffset
-                ? new RepairRequest(
-                        request.partitionId(), offset, endOffset, RepairRequest.NO_ANCHOR, request.purpose())
+                ? new RangeRequest(request.partitionId(), offset, endOffset, RangeRequest.NO_ANCHOR, request.purpose())
                 : null;
     }
 

@@ -1,7 +1,7 @@
 package io.runflat.replication.follower;
 
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.replication.protocol.SessionKind;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -10,22 +10,22 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** The connections that one shard holds to leaders, opened on demand. */
-public final class LeaderSessions {
+public final class ReplicationReceivers {
     private final ShardContext shard;
     private final Transport transport;
-    private final Map<LeaderSession.Target, LeaderSession> sessions = new HashMap<>();
+    private final Map<ReplicationReceiver.Target, ReplicationReceiver> receivers = new HashMap<>();
     private long nextStreamId;
 
-    public LeaderSessions(ShardContext shard, Transport transport) {
+    public ReplicationReceivers(ShardContext shard, Transport transport) {
         this.shard = shard;
         this.transport = transport;
     }
 
-    InboundStream subscribe(BrokerInfo leader, SessionKind kind, Follower follower, ReplicaState replica) {
+    InboundStream subscribe(BrokerInfo leader, ConnectionKind kind, Follower follower, ReplicaState replica) {
         int shardIndex = replica.getId().getShardIndex(leader.shardCount());
-        LeaderSession session = sessions.computeIfAbsent(
-                new LeaderSession.Target(leader.internalEndpoint(), leader.epoch(), shardIndex, kind),
-                target -> new LeaderSession(shard, transport, target, () -> sessions.remove(target)));
+        ReplicationReceiver receiver = receivers.computeIfAbsent(
+                new ReplicationReceiver.Target(leader.internalEndpoint(), leader.epoch(), shardIndex, kind),
+                target -> new ReplicationReceiver(shard, transport, target, () -> receivers.remove(target)));
         Subscription subscription = new Subscription(
                 nextStreamId++,
                 replica.getId(),
@@ -34,6 +34,6 @@ public final class LeaderSessions {
                 shard.getBrokerEpoch(),
                 replica.getDirectory().getId(),
                 replica.getLog().getEndPosition());
-        return session.subscribe(follower, replica, subscription);
+        return receiver.subscribe(follower, replica, subscription);
     }
 }

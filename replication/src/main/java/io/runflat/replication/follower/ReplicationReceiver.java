@@ -5,9 +5,9 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordStage;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
-import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
@@ -24,7 +24,7 @@ import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The follower's end of one connection to a leader shard. It coalesces reports and returns byte credit. */
-final class LeaderSession implements ConnectionListener, LeaderMessages.Handler {
+final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Handler {
     /** The longest wait for the disk before received data is reported. A stalled disk adds this to the latency. */
     private static final long REPORT_DELAY_NANOS = 4_000_000;
 
@@ -32,11 +32,11 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     private static final long UNUSED_TIMEOUT_MS = 10_000;
 
     /** The broker epoch is part of the target, because a connection to a lost incarnation may stay half-open. */
-    record Target(Endpoint endpoint, long brokerEpoch, int shardIndex, SessionKind kind) {}
+    record Target(Endpoint endpoint, long brokerEpoch, int shardIndex, ConnectionKind kind) {}
 
     private final ShardContext shard;
     private final Target target;
-    private final Runnable onSessionClosed;
+    private final Runnable closeListener;
     private final Connection connection;
     private final CoalescedTask sendTask;
     private final Long2ObjectHashMap<InboundStream> streams = new Long2ObjectHashMap<>();
@@ -56,10 +56,10 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
 
     private boolean closed;
 
-    LeaderSession(ShardContext shard, Transport transport, Target target, Runnable onSessionClosed) {
+    ReplicationReceiver(ShardContext shard, Transport transport, Target target, Runnable closeListener) {
         this.shard = shard;
         this.target = target;
-        this.onSessionClosed = onSessionClosed;
+        this.closeListener = closeListener;
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
         this.lastReceiveMs = shard.getTimeMs();
         this.lastUseMs = shard.getTimeMs();
@@ -97,7 +97,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         }
         ByteBuf message = connection.allocateMessage(
                 FollowerMessages.HEADER_SIZE + sendQueue.size() * FollowerMessages.REPORT_ENTRY_SIZE);
-        if (echoTimeNanos != FollowerMessages.NO_ECHO && target.kind() == SessionKind.LIVE) {
+        if (echoTimeNanos != FollowerMessages.NO_ECHO && target.kind() == ConnectionKind.LIVE) {
             shard.getLoop().recordStage(RecordStage.REPORT, echoedReceiveNanos);
         }
         FollowerMessages.writeHeader(message, echoTimeNanos, takeCredit());
@@ -116,7 +116,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     }
 
     private void releaseCredit() {
-        if (target.kind() != SessionKind.THROTTLED
+        if (target.kind() != ConnectionKind.THROTTLED
                 || shard.getFollowerThrottle().tryAcquire(shard.getImage().overrides(), consumedBytes)) {
             releasedBytes += consumedBytes;
             consumedBytes = 0;
@@ -131,7 +131,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         if (!closed && (nowMs - lastReceiveMs > SILENCE_TIMEOUT_MS || nowMs - lastUseMs > UNUSED_TIMEOUT_MS)) {
             connection.close();
             onClosed(CloseCause.FAILED);
-        } else if (!closed && target.kind() != SessionKind.LIVE) {
+        } else if (!closed && target.kind() != ConnectionKind.LIVE) {
             continueCatchUp();
         }
         return !closed;
@@ -154,7 +154,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         lastReceiveMs = shard.getTimeMs();
         consumedBytes += message.readableBytes();
         LeaderMessages.readMessage(message, this);
-        scheduleSend(target.kind() == SessionKind.LIVE
+        scheduleSend(target.kind() == ConnectionKind.LIVE
                 && consumedBytes > target.kind().getWindowBytes() / 2);
     }
 
@@ -173,7 +173,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
             long previousLag = stream.getLag();
             long previousEndOffset = stream.getReplica().getLog().getEndOffset();
             stream.onData(epoch, highWatermark, source, index, length);
-            if (target.kind() != SessionKind.LIVE) {
+            if (target.kind() != ConnectionKind.LIVE) {
                 long offsetCount = stream.getReplica().getLog().getEndOffset() - previousEndOffset;
                 double backlogShare =
                         Math.clamp((double) (previousLag - stream.getLag()) / Math.max(1, offsetCount), 0, 1);
@@ -188,7 +188,7 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
         if (stream == null) {
             return;
         }
-        if (target.kind() != SessionKind.LIVE) {
+        if (target.kind() != ConnectionKind.LIVE) {
             chargeBacklog(stream.getReplica(), piece.history().length);
         }
         LogSnapshot snapshot = stream.getReplica().getLog().receiveSnapshotPiece(piece);
@@ -238,17 +238,17 @@ final class LeaderSession implements ConnectionListener, LeaderMessages.Handler 
     }
 
     @Override
-    public void onStreamClosed(long streamId, SessionKind nextSession) {
+    public void onStreamClosed(long streamId, ConnectionKind nextKind) {
         InboundStream stream = streams.remove(streamId);
         if (stream != null) {
-            stream.getFollower().onStreamClosed(target.kind(), nextSession);
+            stream.getFollower().onStreamClosed(target.kind(), nextKind);
         }
     }
 
     @Override
     public void onClosed(CloseCause cause) {
         closed = true;
-        onSessionClosed.run();
+        closeListener.run();
         streams.values().forEach(stream -> stream.getFollower().onConnectionLost());
         streams.clear();
     }

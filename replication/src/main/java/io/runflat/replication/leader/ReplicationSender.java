@@ -3,9 +3,9 @@ package io.runflat.replication.leader;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordStage;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
-import io.runflat.replication.protocol.SessionKind;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ShardContext;
@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The leader's end of one follower connection. It coalesces the streams that have changed into one message.
  *
- * <p>An idle session sends at once, as does one with a full message. A busy one waits for its {@link SendInterval}.
+ * <p>An idle connection sends at once, as does one with a full message. A busy one waits for its {@link SendInterval}.
  */
-public final class FollowerSession implements ConnectionListener, FollowerMessages.Handler {
+public final class ReplicationSender implements ConnectionListener, FollowerMessages.Handler {
     /** One turn of a stream in the rotation. */
     static final int MAX_CHUNK_BYTES = 256 * 1024;
 
@@ -40,12 +40,12 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     private static final int LAG_TIMEOUT_PER_DELAY = 8;
     private static final int DELAY_SMOOTHING_SAMPLES = 16;
 
-    /** One partition's share of a session. */
+    /** One partition's share of a connection. */
     public interface Stream {
         /** Writes the next entries, and queues the stream again if more can be sent at once. */
         void writeEntries(ByteBuf message);
 
-        /** Orders the streams of a catch-up session, the lowest first. */
+        /** Orders the streams of a catch-up connection, the lowest first. */
         long countUnsentRecords();
 
         void onReport(int partitionEpoch, long receivedOffset, long durableOffset, boolean complete);
@@ -59,13 +59,13 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     public interface StreamSource {
         /** Returns null if the subscription does not match this shard's metadata or a newer one exists. */
         @Nullable
-        Stream openStream(Subscription subscription, FollowerSession session);
+        Stream openStream(Subscription subscription, ReplicationSender sender);
     }
 
     private final ShardContext shard;
     private final StreamSource streamSource;
-    private final Consumer<FollowerSession> onSessionClosed;
-    private final SessionKind kind;
+    private final Consumer<ReplicationSender> closeListener;
+    private final ConnectionKind kind;
     private final Connection connection;
     private final CoalescedTask sendTask;
     private final Long2ObjectHashMap<Stream> streams = new Long2ObjectHashMap<>();
@@ -93,15 +93,15 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     private long firstUnansweredSendMs = NOT_WAITING;
     private boolean closed;
 
-    FollowerSession(
+    ReplicationSender(
             ShardContext shard,
             StreamSource streamSource,
-            SessionKind kind,
+            ConnectionKind kind,
             Connection connection,
-            Consumer<FollowerSession> onSessionClosed) {
+            Consumer<ReplicationSender> closeListener) {
         this.shard = shard;
         this.streamSource = streamSource;
-        this.onSessionClosed = onSessionClosed;
+        this.closeListener = closeListener;
         this.kind = kind;
         this.connection = connection;
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
@@ -113,7 +113,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         shard.getTicker().createTask(this::onTick).activate();
     }
 
-    SessionKind getKind() {
+    ConnectionKind getKind() {
         return kind;
     }
 
@@ -189,7 +189,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         if (sendQueue.isEmpty() || creditBytes <= 0) {
             return;
         }
-        if (kind == SessionKind.LIVE && expectedBytes >= MAX_MESSAGE_BYTES) {
+        if (kind == ConnectionKind.LIVE && expectedBytes >= MAX_MESSAGE_BYTES) {
             sendTask.requestRun();
         } else if (!sendTask.isRequested()) {
             long intervalNanos = SendInterval.computeNanos(
@@ -200,7 +200,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
 
     private void sendQueued() {
         while (!closed && !sendQueue.isEmpty() && creditBytes > 0) {
-            if (kind == SessionKind.LIVE) {
+            if (kind == ConnectionKind.LIVE) {
                 shard.getLoop().recordStage(RecordStage.SEND, firstEnqueueNanos);
             }
             long overheadBytes = (long) sendQueue.size() * LeaderMessages.DATA_ENTRY_OVERHEAD;
@@ -222,7 +222,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
      * below the sum of the append rates, no stream would reach its log end and leave the rate to the others.
      */
     private Stream takeNextStream() {
-        if (kind == SessionKind.LIVE) {
+        if (kind == ConnectionKind.LIVE) {
             return sendQueue.remove();
         }
         Stream next = Collections.min(sendQueue, Comparator.comparingLong(Stream::countUnsentRecords));
@@ -231,7 +231,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     }
 
     private void releaseCredit() {
-        if (kind != SessionKind.THROTTLED
+        if (kind != ConnectionKind.THROTTLED
                 || shard.getLeaderThrottle().tryAcquire(shard.getImage().overrides(), withheldCreditBytes)) {
             creditBytes += withheldCreditBytes;
             withheldCreditBytes = 0;
@@ -281,10 +281,10 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
         releaseCredit();
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
-            if (kind == SessionKind.LIVE) {
+            if (kind == ConnectionKind.LIVE) {
                 shard.getLoop().recordStage(RecordStage.ROUND_TRIP, echoedTimeNanos);
             }
-            if (kind == SessionKind.LIVE && lastSubscription != null) {
+            if (kind == ConnectionKind.LIVE && lastSubscription != null) {
                 shard.recordFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
             }
             // Clamped, so that one pause of the follower does not raise its timeout by much.
@@ -331,7 +331,7 @@ public final class FollowerSession implements ConnectionListener, FollowerMessag
     @Override
     public void onClosed(CloseCause cause) {
         closed = true;
-        onSessionClosed.accept(this);
+        closeListener.accept(this);
         List<Stream> lostStreams = List.copyOf(streams.values());
         streams.clear();
         lostStreams.forEach(stream -> stream.onLost(true));

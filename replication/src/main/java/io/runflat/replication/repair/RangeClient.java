@@ -5,8 +5,8 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.BrokerInfo;
-import io.runflat.replication.protocol.RepairRequest;
-import io.runflat.replication.protocol.RepairResponse;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ConnectionListener.CloseCause;
@@ -15,10 +15,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to one peer's {@link RepairService}, with at most one open request. */
-final class RepairClient implements ConnectionListener {
+/** A connection to one peer's {@link RangeService}, with at most one open request. */
+final class RangeClient implements ConnectionListener {
 
-    private record OpenRequest(RepairRequest request, Consumer<RepairResponse> handler, ScheduledTask timeout) {}
+    private record OpenRequest(RangeRequest request, Consumer<RangeResponse> handler, ScheduledTask timeout) {}
 
     private final int peerId;
 
@@ -28,11 +28,11 @@ final class RepairClient implements ConnectionListener {
     private boolean connected;
     private boolean closed;
 
-    RepairClient(BrokerInfo peer, PartitionId partitionId, EventLoop loop, Transport transport) {
+    RangeClient(BrokerInfo peer, PartitionId partitionId, EventLoop loop, Transport transport) {
         this.peerId = peer.id();
 
         this.loop = loop;
-        String serviceName = RepairRequest.getServiceName(partitionId.getShardIndex(peer.shardCount()));
+        String serviceName = RangeRequest.getServiceName(partitionId.getShardIndex(peer.shardCount()));
         this.connection = transport.connect(peer.internalEndpoint(), serviceName, loop, this);
     }
 
@@ -41,7 +41,7 @@ final class RepairClient implements ConnectionListener {
     }
 
     /** A timeout or a lost connection yields an unavailable response. The response is valid only during the call. */
-    void sendRequest(RepairRequest request, long timeoutMs, Consumer<RepairResponse> handler) {
+    void sendRequest(RangeRequest request, long timeoutMs, Consumer<RangeResponse> handler) {
         openRequest = new OpenRequest(request, handler, loop.scheduleMs(timeoutMs, this::close));
         sendOpenRequest();
     }
@@ -49,7 +49,7 @@ final class RepairClient implements ConnectionListener {
     void close() {
         closed = true;
         connection.close();
-        completeRequest(request -> RepairResponse.createUnavailable(request.offset()));
+        completeRequest(request -> RangeResponse.createUnavailable(request.offset()));
     }
 
     @Override
@@ -60,7 +60,7 @@ final class RepairClient implements ConnectionListener {
 
     @Override
     public void onMessage(ByteBuf message) {
-        completeRequest(request -> RepairResponse.readFrom(message, request, connection.getProtocolVersion()));
+        completeRequest(request -> RangeResponse.readFrom(message, request, connection.getProtocolVersion()));
     }
 
     @Override
@@ -71,16 +71,16 @@ final class RepairClient implements ConnectionListener {
     /** The encoding depends on the protocol version, which is known only once the peer has accepted the connection. */
     private void sendOpenRequest() {
         if (connected && openRequest != null) {
-            ByteBuf message = connection.allocateMessage(RepairRequest.MAX_SIZE);
+            ByteBuf message = connection.allocateMessage(RangeRequest.MAX_SIZE);
             openRequest.request().writeTo(message, connection.getProtocolVersion());
             connection.send(message);
         }
     }
 
-    private void completeRequest(Function<RepairRequest, RepairResponse> responseSource) {
+    private void completeRequest(Function<RangeRequest, RangeResponse> responseSource) {
         OpenRequest open = openRequest;
         if (open != null) {
-            RepairResponse response = responseSource.apply(open.request());
+            RangeResponse response = responseSource.apply(open.request());
             openRequest = null;
             open.timeout().cancel();
             open.handler().accept(response);

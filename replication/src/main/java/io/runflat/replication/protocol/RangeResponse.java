@@ -11,21 +11,21 @@ import io.runflat.storage.RangeData;
 import io.runflat.storage.WriteTimes;
 
 /**
- * The answer to a {@link RepairRequest}.
+ * The answer to a {@link RangeRequest}.
  *
  * @param startOffset the start offset of the replica's log
  * @param offset the offset that {@code data} answers for: the requested one, or a higher one for an anchor
  * @param leaderEpoch the epoch of the first batch, if there is one
  */
-public record RepairResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
+public record RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
     public static final int MAX_HEADER_SIZE = 7 * Long.BYTES + Integer.BYTES + CompactionState.SIZE;
 
-    public static RepairResponse createUnavailable(long offset) {
-        return new RepairResponse(0, offset, LogPosition.NO_EPOCH, new RangeData.Unavailable());
+    public static RangeResponse createUnavailable(long offset) {
+        return new RangeResponse(0, offset, LogPosition.NO_EPOCH, new RangeData.Unavailable());
     }
 
     /** The result refers to {@code message}. */
-    public static RepairResponse readFrom(ByteBuf message, RepairRequest request, int protocolVersion) {
+    public static RangeResponse readFrom(ByteBuf message, RangeRequest request, int protocolVersion) {
         long startOffset = Fields.readLong(message);
         long missingEndOffset = Fields.readLong(message);
         long offset = protocolVersion == 1 ? request.offset() : Fields.readLong(message);
@@ -37,11 +37,11 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
         if (!message.isReadable()) {
             RangeData data =
                     missingEndOffset > offset ? new RangeData.Missing(missingEndOffset) : new RangeData.Unavailable();
-            return new RepairResponse(startOffset, offset, LogPosition.NO_EPOCH, data);
+            return new RangeResponse(startOffset, offset, LogPosition.NO_EPOCH, data);
         }
         if (protocolVersion == 1) {
             RangeData data = readVersion1Batches(message);
-            return new RepairResponse(
+            return new RangeResponse(
                     startOffset, offset, RecordBatches.getLeaderEpoch(message, message.readerIndex()), data);
         }
         Fields.requireBytes(message, Integer.BYTES);
@@ -57,7 +57,7 @@ public record RepairResponse(long startOffset, long offset, int leaderEpoch, Ran
                 "Repair response has an invalid range and held end offset: range=%s, heldEndOffset=%s",
                 range,
                 heldEndOffset);
-        return new RepairResponse(
+        return new RangeResponse(
                 startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times));
     }
 

@@ -7,13 +7,13 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.WorkClass;
 
 /**
- * Asks any replica for its data in a range. The response starts with a {@link RepairResponse}. Protocol version 1 has only
+ * Asks any replica for its data in a range. The response starts with a {@link RangeResponse}. Protocol version 1 has only
  * {@code partitionId} and {@code offset}.
  *
  * @param anchorOffset if the replica stores this offset in a range that starts above {@code offset}, the response starts
  *     there; or {@link #NO_ANCHOR}
  */
-public record RepairRequest(PartitionId partitionId, long offset, long endOffset, long anchorOffset, Purpose purpose) {
+public record RangeRequest(PartitionId partitionId, long offset, long endOffset, long anchorOffset, Purpose purpose) {
     public enum Purpose {
         /** Repair or backfill. */
         BACKGROUND,
@@ -34,12 +34,12 @@ public record RepairRequest(PartitionId partitionId, long offset, long endOffset
         return "repair/" + shardIndex;
     }
 
-    public static RepairRequest readFrom(ByteBuf message, int protocolVersion) {
+    public static RangeRequest readFrom(ByteBuf message, int protocolVersion) {
         PartitionId partitionId = Fields.readPartitionId(message);
         long offset = Fields.readLong(message);
         return protocolVersion == 1
-                ? new RepairRequest(partitionId, offset, Long.MAX_VALUE, NO_ANCHOR, Purpose.BACKGROUND)
-                : new RepairRequest(
+                ? new RangeRequest(partitionId, offset, Long.MAX_VALUE, NO_ANCHOR, Purpose.BACKGROUND)
+                : new RangeRequest(
                         partitionId, offset, Fields.readLong(message), Fields.readLong(message), readPurpose(message));
     }
 

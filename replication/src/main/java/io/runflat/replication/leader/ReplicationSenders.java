@@ -1,0 +1,45 @@
+package io.runflat.replication.leader;
+
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.protocol.ConnectionKind;
+import io.runflat.replication.state.ShardContext;
+import io.runflat.transport.Connection;
+import io.runflat.transport.ConnectionListener;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connections that followers hold to one shard. */
+public final class ReplicationSenders {
+    private final ShardContext shard;
+    private final ReplicationSender.StreamSource streamSource;
+    private final List<ReplicationSender> senders = new ArrayList<>();
+
+    public ReplicationSenders(ShardContext shard, ReplicationSender.StreamSource streamSource) {
+        this.shard = shard;
+        this.streamSource = streamSource;
+    }
+
+    public ConnectionListener acceptConnection(ConnectionKind kind, Connection connection) {
+        ReplicationSender sender = new ReplicationSender(shard, streamSource, kind, connection, senders::remove);
+        senders.add(sender);
+        return sender;
+    }
+
+    /** Serves the followers that applied an election before this shard did. */
+    public void onImageApplied() {
+        senders.forEach(ReplicationSender::retryDeferredSubscriptions);
+    }
+
+    /** Returns the broker's newest live connection, since an older one may be half-open. */
+    @Nullable
+    ReplicationSender findLiveSender(int brokerId) {
+        BrokerInfo broker = shard.findBroker(brokerId);
+        for (ReplicationSender sender : senders.reversed()) {
+            if (broker != null && sender.getKind() == ConnectionKind.LIVE && sender.belongsTo(broker)) {
+                return sender;
+            }
+        }
+        return null;
+    }
+}
