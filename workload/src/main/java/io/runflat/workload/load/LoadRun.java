@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -37,6 +38,7 @@ public final class LoadRun {
                 options, new Clients(bootstrapServers, options.clients), history, clock, new FaultWindows());
         this.control = control;
         this.printer = printer;
+        history.getViolations().setExampleListener(example -> printer.printLine("Violation " + example));
     }
 
     /** Prints progress and returns the report. Throws only if the load could not be applied. */
@@ -130,9 +132,9 @@ public final class LoadRun {
         long sinceNs = endNs - Units.NANOS_PER_SECOND + Duration.ofMillis(50).toNanos();
         List<String> notes = new ArrayList<>(
                 second <= 0 ? List.of("warm-up") : context.windows().listActiveNames(sinceNs, endNs - 1));
-        long violationCount = history.getViolations().getTotalCount();
-        if (violationCount > 0) {
-            notes.add(violationCount + " VIOLATIONS");
+        Map<ViolationKind, Long> counts = history.getViolations().getCounts();
+        if (!counts.isEmpty()) {
+            notes.add("VIOLATIONS " + counts);
         }
         return notes;
     }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +45,17 @@ class HistoryCheckTest {
         IntStream.range(0, log.size()).forEach(offset -> acknowledgeRecord(log.get(offset), offset));
         readLog(createReader(), log);
         assertViolationsAtEnd(0, log.size());
+    }
+
+    @Test
+    void reportsEachKindOfViolationWhenItFirstOccurs() {
+        List<String> examples = new ArrayList<>();
+        history.getViolations().setExampleListener(examples::add);
+        ByteBuffer value = sendRecord(0);
+        IntStream.range(0, 100).forEach(_ -> acknowledgeRecord(value, -1));
+        assertThat(examples).hasSize(5).allMatch(example -> example.startsWith("INVALID_OFFSET: partition 0"));
+        createReader().checkRecord(0, 7, KEY, value);
+        assertThat(examples).hasSize(6).last().isEqualTo("OFFSET_GAP: partition 0, offset 7: reader expected offset 0");
     }
 
     @Test
