@@ -23,6 +23,7 @@ import io.runflat.kafka.metadata.ApiVersionsApi;
 import io.runflat.kafka.metadata.MetadataApis;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.ClientMemory;
+import io.runflat.kafka.network.ConnectionHandler;
 import io.runflat.kafka.network.ConnectionLimits;
 import io.runflat.kafka.network.ConnectionPacer;
 import io.runflat.kafka.network.RequestMetrics;
@@ -138,9 +139,8 @@ public final class KafkaServer implements AutoCloseable {
             var _ = channel.close();
             return;
         }
-        channel.pipeline()
-                .addLast(new ClientConnection(
-                        channel, listenerName, shard, registry, limits, session, metrics, pacers.get(shardIndex)));
+        ClientConnection connection = new ClientConnection(channel, listenerName, shard, limits, session, metrics);
+        channel.pipeline().addLast(new ConnectionHandler(connection, registry, pacers.get(shardIndex)));
         channels.add(channel);
     }
 
@@ -159,10 +159,9 @@ public final class KafkaServer implements AutoCloseable {
     /** Makes the clients that may be waiting for a silent broker refresh their metadata within seconds. */
     public void promptMetadataRefresh() {
         for (Channel channel : channels) {
-            ClientConnection connection = channel.pipeline().get(ClientConnection.class);
-            if (connection != null) {
-                connection.promptMetadataRefresh(
-                        new SplittableRandom(channel.id().hashCode()).nextInt());
+            ConnectionHandler handler = channel.pipeline().get(ConnectionHandler.class);
+            if (handler != null) {
+                handler.promptMetadataRefresh(new SplittableRandom(channel.id().hashCode()).nextInt());
             }
         }
     }

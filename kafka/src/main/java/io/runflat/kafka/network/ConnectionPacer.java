@@ -19,7 +19,7 @@ public final class ConnectionPacer {
     private static final long TIMER_DELAY_MS = 4;
 
     private final EventLoop loop;
-    private final SequencedSet<ClientConnection> waitingConnections = new LinkedHashSet<>();
+    private final SequencedSet<Runnable> startTasks = new LinkedHashSet<>();
     private final TokenBucket starts;
     private boolean timerScheduled;
 
@@ -29,21 +29,21 @@ public final class ConnectionPacer {
                 STARTS_PER_SECOND, MAX_BURST_COUNT, loop.getClock().getMonotonicNanos());
     }
 
-    void addConnection(ClientConnection connection) {
-        waitingConnections.add(connection);
+    void scheduleStart(Runnable startTask) {
+        startTasks.add(startTask);
         startDueConnections();
     }
 
-    void removeConnection(ClientConnection connection) {
-        waitingConnections.remove(connection);
+    void cancelStart(Runnable startTask) {
+        startTasks.remove(startTask);
     }
 
     private void startDueConnections() {
         long nowNanos = loop.getClock().getMonotonicNanos();
-        while (!waitingConnections.isEmpty() && starts.tryConsumeTokens(1, nowNanos)) {
-            waitingConnections.removeFirst().startDispatching();
+        while (!startTasks.isEmpty() && starts.tryConsumeTokens(1, nowNanos)) {
+            startTasks.removeFirst().run();
         }
-        if (!waitingConnections.isEmpty() && !timerScheduled) {
+        if (!startTasks.isEmpty() && !timerScheduled) {
             timerScheduled = true;
             loop.scheduleMs(TIMER_DELAY_MS, () -> {
                 timerScheduled = false;

@@ -17,25 +17,21 @@ final class MetadataPrompt {
     private static final long POLL_INTERVAL_MS = 50;
 
     private final ClientConnection connection;
+    private final ResponseQueue responses;
     private final EventLoop loop;
     private boolean hasFetched;
     private boolean hasProduced;
-    private volatile boolean hasProducedWithoutAcks;
     private boolean closing;
 
-    MetadataPrompt(ClientConnection connection, EventLoop loop) {
+    MetadataPrompt(ClientConnection connection, ResponseQueue responses) {
         this.connection = connection;
-        this.loop = loop;
+        this.responses = responses;
+        this.loop = connection.getShard().getLoop();
     }
 
     void recordRequest(short apiKey) {
         hasFetched |= apiKey == ApiKeys.FETCH.id;
         hasProduced |= apiKey == ApiKeys.PRODUCE.id;
-    }
-
-    /** Thread-safe. */
-    void recordProduceWithoutAcks() {
-        hasProducedWithoutAcks = true;
     }
 
     /** While this is true no request starts, so the client's retries duplicate nothing. */
@@ -60,13 +56,13 @@ final class MetadataPrompt {
     private boolean isUseful() {
         return switch (ClientSoftware.getSoftware(connection.getChannel())) {
             case JAVA -> hasFetched;
-            case LIBRDKAFKA -> (hasFetched || hasProduced) && !hasProducedWithoutAcks;
+            case LIBRDKAFKA -> (hasFetched || hasProduced) && !connection.hasProducedWithoutAcks();
             case KAFKA_PYTHON, OTHER -> false;
         };
     }
 
     private void closeWhenIdle(boolean wasIdle) {
-        boolean isIdle = connection.getResponseQueue().isEmpty();
+        boolean isIdle = responses.isEmpty();
         if (wasIdle && isIdle) {
             CodeProbes.recordHit("kafka.metadata_refresh_prompted");
             connection.closeChannel("a peer is silent, and the client must refresh its metadata");

@@ -21,6 +21,7 @@ final class RequestDispatcher {
     private final ApiRegistry registry;
     private final ConnectionLimits limits;
     private final ResponseQueue responses;
+    private final Runnable resumeListener;
     private final MemoryWait heapWait = new MemoryWait();
 
     /**
@@ -34,13 +35,14 @@ final class RequestDispatcher {
     /** Whether a worker or a timer will resume the dispatcher. */
     private boolean suspended;
 
-    private boolean closed;
-
-    RequestDispatcher(ClientConnection connection, ApiRegistry registry, ConnectionLimits limits) {
+    /** {@code resumeListener} runs when a wait for a worker or a timer has ended. */
+    RequestDispatcher(
+            ClientConnection connection, ApiRegistry registry, ResponseQueue responses, Runnable resumeListener) {
         this.connection = connection;
         this.registry = registry;
-        this.limits = limits;
-        this.responses = connection.getResponseQueue();
+        this.limits = connection.getLimits();
+        this.responses = responses;
+        this.resumeListener = resumeListener;
     }
 
     /** Returns whether {@link #addFrame} may be called. */
@@ -74,11 +76,6 @@ final class RequestDispatcher {
             }
         }
         return isIdle();
-    }
-
-    void close() {
-        closed = true;
-        discardPendingFrame();
     }
 
     private void decodeInline(ByteBuf frame, RequestClass requestClass) {
@@ -125,7 +122,7 @@ final class RequestDispatcher {
             connection.getLoopFlow().execute(() -> {
                 suspended = false;
                 nextStep.run();
-                connection.resumeDispatching();
+                resumeListener.run();
             });
         });
     }
@@ -153,7 +150,7 @@ final class RequestDispatcher {
         }
         return () -> {
             pendingFrame = frame;
-            if (closed) {
+            if (connection.isClosed()) {
                 discardPendingFrame();
             } else {
                 waitForHeap(requestClass);
@@ -179,16 +176,19 @@ final class RequestDispatcher {
 
     private void startRequest(
             ByteBuf frame, DecodedRequest decoded, RequestClass requestClass, RequestHeap heap, boolean isLarge) {
-        if (closed) {
+        if (connection.isClosed()) {
             heap.releaseBytes();
             connection.releaseFrame(frame);
             return;
         }
-        InFlightRequest request = new InFlightRequest(connection, decoded, requestClass, frame, heap, isLarge);
+        QueuedResponse response =
+                new QueuedResponse(connection, decoded.api().key(), requestClass, frame.readableBytes());
+        Responder responder = new Responder(connection, decoded.header(), heap, responses, response);
+        InFlightRequest request = new InFlightRequest(connection, decoded, frame, response, responder, isLarge);
         if (requestClass != RequestClass.PRODUCE) {
             connection.releaseFrame(frame);
         }
-        responses.addRequest(request);
+        responses.addResponse(response);
         Runnable handler = () -> decoded.api().handler().accept(decoded.body(), request);
         if (requestClass.runsOnWorker(isLarge)) {
             suspended = true;
@@ -201,10 +201,10 @@ final class RequestDispatcher {
 
     private void resume() {
         suspended = false;
-        connection.resumeDispatching();
+        resumeListener.run();
     }
 
-    private void discardPendingFrame() {
+    void discardPendingFrame() {
         if (pendingFrame != null) {
             connection.releaseFrame(pendingFrame);
             pendingFrame = null;

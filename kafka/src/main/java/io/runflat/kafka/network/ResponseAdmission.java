@@ -12,26 +12,26 @@ final class ResponseAdmission {
 
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
-    private final InFlightRequest request;
     private final ClientConnection connection;
+    private final Responder responder;
 
-    ResponseAdmission(InFlightRequest request) {
-        this.request = request;
-        this.connection = request.getConnection();
+    ResponseAdmission(ClientConnection connection, Responder responder) {
+        this.connection = connection;
+        this.responder = responder;
     }
 
-    /** {@code sendCopy} copies an encoded body of {@code sizeBytes} into the response. */
-    void admitEncodedResponse(int sizeBytes, Runnable sendCopy) {
+    void admitEncodedResponse(byte[] body) {
+        int sizeBytes = body.length;
         if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES) {
-            sendCopy.run();
-        } else if (hasResponseMemory() || request.tryReserveHeap(sizeBytes)) {
+            responder.sendEncodedBody(body);
+        } else if (hasResponseMemory() || responder.tryReserveHeap(sizeBytes)) {
             Executor flow = connection
                     .getWorkers()
                     .createBackgroundFlow(connection.getShard().getIndex());
             runWithResponseMemory(flow, new MemoryWait(), () -> {
-                sendCopy.run();
+                responder.sendEncodedBody(body);
                 // Writing in this task makes the write count toward the flow's share of the loop.
-                connection.getResponseQueue().writeResponses();
+                responder.writeResponses();
             });
         } else {
             refuseResponse(sizeBytes);
@@ -39,40 +39,47 @@ final class ResponseAdmission {
     }
 
     /** A large response is encoded on a worker and only while its pool is not exhausted, which bounds the excess. */
-    void admitResponse(MeasuredBody body) {
+    void admitResponse(ApiMessage response, boolean isOnWorker) {
+        MeasuredBody body = responder.measureBody(response);
+        if (body == null) {
+            return;
+        }
         int sizeBytes = body.size().totalSize();
         if (sizeBytes < 0 || sizeBytes > MAX_RESPONSE_BYTES) {
-            request.closeConnection("the response to " + request + " exceeds " + MAX_RESPONSE_BYTES + " bytes");
-        } else if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES
-                || (request.isOnWorker() && hasResponseMemory())) {
-            request.encodeBody(body, 0, null);
-        } else if (request.tryReserveHeap((long) RESPONSE_HEAP_FACTOR * sizeBytes)) {
+            responder.closeConnection("the response to " + responder + " exceeds " + MAX_RESPONSE_BYTES + " bytes");
+        } else if (sizeBytes <= ResponseQueue.MAX_SMALL_RESPONSE_BYTES || (isOnWorker && hasResponseMemory())) {
+            responder.encodeBody(body, 0, null);
+        } else if (responder.tryReserveHeap((long) RESPONSE_HEAP_FACTOR * sizeBytes)) {
             // The serialization cache has a copy of every string, so it is not kept during the wait.
-            ApiMessage response = body.body();
             runWithResponseMemory(
-                    connection.getWorkerFlow(), new MemoryWait(), () -> request.encodeResponse(response, 0, null));
+                    connection.getWorkerFlow(), new MemoryWait(), () -> responder.encodeResponse(response, 0, null));
         } else {
             refuseResponse(sizeBytes);
         }
     }
 
     private void refuseResponse(int sizeBytes) {
-        request.closeConnection("the memory pool " + request.getRequestClass().getHeapPool()
-                + " cannot hold a response of " + sizeBytes + " bytes to " + request);
+        responder.closeConnection(
+                "the memory pool " + responder.getRequestClass().getHeapPool() + " cannot hold a response of "
+                        + sizeBytes + " bytes to " + responder);
     }
 
     private void runWithResponseMemory(Executor flow, MemoryWait wait, Runnable step) {
         flow.execute(() -> {
             if (!connection.getChannel().isOpen()) {
-                request.omitResponse();
+                responder.omitResponse();
             } else if (hasResponseMemory()) {
-                request.runStep(step);
+                responder.runStep(step);
             } else if (wait.hasTimedOut()) {
-                request.closeConnection("the response to " + request + " waited " + MemoryWait.TIMEOUT_MS
-                        + " ms for the memory pool " + request.getRequestClass().getResponsePool());
+                responder.closeConnection(
+                        "the response to " + responder + " waited " + MemoryWait.TIMEOUT_MS + " ms for the memory pool "
+                                + responder.getRequestClass().getResponsePool());
             } else {
                 CodeProbes.recordHit("kafka.response_memory_exhausted");
-                request.getLoop().scheduleMs(wait.takeDelayMs(), () -> runWithResponseMemory(flow, wait, step));
+                connection
+                        .getShard()
+                        .getLoop()
+                        .scheduleMs(wait.takeDelayMs(), () -> runWithResponseMemory(flow, wait, step));
             }
         });
     }
@@ -80,7 +87,7 @@ final class ResponseAdmission {
     private boolean hasResponseMemory() {
         return !connection
                 .getMemory()
-                .getBudget(request.getRequestClass().getResponsePool())
+                .getBudget(responder.getRequestClass().getResponsePool())
                 .isExhausted();
     }
 }

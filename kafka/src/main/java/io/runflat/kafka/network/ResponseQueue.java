@@ -1,5 +1,7 @@
 package io.runflat.kafka.network;
 
+import static io.runflat.common.Checks.checkState;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.runflat.common.EventLoop;
@@ -8,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,30 +31,38 @@ final class ResponseQueue {
     private final EventLoop loop;
     private final ClientMemory memory;
     private final SlicedWriter writer;
-    private final ArrayDeque<InFlightRequest> requests = new ArrayDeque<>();
+    private final Consumer<Boolean> writeListener;
+    private final Runnable sendListener;
+    private final ArrayDeque<QueuedResponse> responses = new ArrayDeque<>();
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable writeTask = this::writeResponses;
     private long requestBytes;
-    private @Nullable InFlightRequest fetchInFlight;
-    private @Nullable InFlightRequest exclusiveRequest;
+    private @Nullable QueuedResponse fetchInFlight;
+    private @Nullable QueuedResponse exclusiveResponse;
 
     // The responses that were written to the channel and that the socket has not accepted.
     private int unreadFetchCount;
     private int unreadOtherCount;
     private long lastProgressMs;
 
-    ResponseQueue(ClientConnection connection, ClientMemory memory) {
+    /**
+     * @param writeListener runs after each write to the open channel, with whether it left a large response unread
+     * @param sendListener runs when the socket has accepted a whole response
+     */
+    ResponseQueue(ClientConnection connection, Consumer<Boolean> writeListener, Runnable sendListener) {
         this.connection = connection;
         this.channel = connection.getChannel();
         this.loop = connection.getShard().getLoop();
-        this.memory = memory;
+        this.memory = connection.getMemory();
+        this.writeListener = writeListener;
+        this.sendListener = sendListener;
         this.writer = new SlicedWriter(channel, connection.getLoopFlow());
     }
 
     /** Returns whether the in-flight limits admit another request. */
     boolean hasCapacity() {
-        return requests.size() < MAX_REQUEST_COUNT
+        return responses.size() < MAX_REQUEST_COUNT
                 && requestBytes < MAX_REQUEST_BYTES
                 && unsentBytes.get() < MAX_UNSENT_BYTES
                 && !(unreadFetchCount > 0 && memory.getBudget(Pool.RESPONSES).isExhausted())
@@ -66,12 +77,12 @@ final class ResponseQueue {
         }
         // The request may have completed on another thread since the caller checked the capacity.
         return requestClass.isExclusive()
-                && exclusiveRequest != null
-                && (exclusiveRequest.getOutcome() == null || !hasCapacity());
+                && exclusiveResponse != null
+                && (exclusiveResponse.getOutcome() == null || !hasCapacity());
     }
 
     boolean isEmpty() {
-        return requests.isEmpty();
+        return responses.isEmpty();
     }
 
     /** Returns for how long the socket has accepted no whole response while one of {@code pool} waits, or 0. */
@@ -80,21 +91,28 @@ final class ResponseQueue {
         return unreadCount == 0 ? 0 : loop.getClock().getMonotonicMs() - lastProgressMs;
     }
 
-    void addRequest(InFlightRequest request) {
-        requests.add(request);
-        requestBytes += request.getFrameSize();
-        if (request.getRequestClass().isExclusive()) {
-            exclusiveRequest = request;
+    void addResponse(QueuedResponse response) {
+        responses.add(response);
+        requestBytes += response.getRequestSizeBytes();
+        if (response.getRequestClass().isExclusive()) {
+            exclusiveResponse = response;
         }
-        if (request.getRequestClass() == RequestClass.FETCH) {
-            fetchInFlight = request;
+        if (response.getRequestClass() == RequestClass.FETCH) {
+            fetchInFlight = response;
         } else if (fetchInFlight != null) {
             fetchInFlight.notifySuccessorListener();
         }
     }
 
     /** Thread-safe. */
-    void addUnsentBytes(Pool pool, long byteCount) {
+    void completeResponse(QueuedResponse response, QueuedResponse.Outcome outcome) {
+        checkState(response.getOutcome() == null, "Request completed twice: apiKey=%s", response.getApiKey());
+        addUnsentBytes(response.getRequestClass().getResponsePool(), outcome.sizeBytes());
+        response.setOutcome(outcome);
+        scheduleWrite();
+    }
+
+    private void addUnsentBytes(Pool pool, long byteCount) {
         unsentBytes.addAndGet(byteCount);
         memory.getBudget(pool).addBytes(byteCount);
     }
@@ -110,23 +128,23 @@ final class ResponseQueue {
     void writeResponses() {
         writeScheduled.set(false);
         if (!channel.isOpen()) {
-            requests.removeIf(this::discardResponse);
+            responses.removeIf(this::discardResponse);
             return;
         }
         boolean wroteLargeResponse = false;
-        while (!requests.isEmpty()) {
-            InFlightRequest request = requests.element();
-            InFlightRequest.Outcome outcome = request.getOutcome();
+        while (!responses.isEmpty()) {
+            QueuedResponse response = responses.element();
+            QueuedResponse.Outcome outcome = response.getOutcome();
             if (outcome == null) {
                 break;
             }
-            requests.remove();
-            requestBytes -= request.getFrameSize();
-            fetchInFlight = request == fetchInFlight ? null : fetchInFlight;
-            exclusiveRequest = request == exclusiveRequest ? null : exclusiveRequest;
-            request.recordLatency();
-            request.notifyWriteListener();
-            writeSegments(outcome, request.getRequestClass().getResponsePool());
+            responses.remove();
+            requestBytes -= response.getRequestSizeBytes();
+            fetchInFlight = response == fetchInFlight ? null : fetchInFlight;
+            exclusiveResponse = response == exclusiveResponse ? null : exclusiveResponse;
+            response.recordLatency();
+            response.notifyWriteListener();
+            writeSegments(outcome, response.getRequestClass().getResponsePool());
             wroteLargeResponse |= outcome.sizeBytes() > MAX_SMALL_RESPONSE_BYTES;
             if (outcome.closeReason() != null) {
                 writer.flushAll();
@@ -135,13 +153,10 @@ final class ResponseQueue {
             }
         }
         writer.flushSlice();
-        if (wroteLargeResponse && unreadOtherCount > 0) {
-            connection.scheduleTimeoutCheck();
-        }
-        connection.resumeDispatching();
+        writeListener.accept(wroteLargeResponse && unreadOtherCount > 0);
     }
 
-    private void writeSegments(InFlightRequest.Outcome outcome, Pool pool) {
+    private void writeSegments(QueuedResponse.Outcome outcome, Pool pool) {
         List<ByteBuf> segments = outcome.segments();
         if (segments.isEmpty()) {
             return;
@@ -161,8 +176,7 @@ final class ResponseQueue {
         addUnreadResponses(pool, -1);
         addUnsentBytes(pool, -sizeBytes);
         lastProgressMs = loop.getClock().getMonotonicMs();
-        connection.recordActivity();
-        connection.resumeDispatching();
+        sendListener.run();
     }
 
     private void addUnreadResponses(Pool pool, int count) {
@@ -173,13 +187,13 @@ final class ResponseQueue {
         }
     }
 
-    private boolean discardResponse(InFlightRequest request) {
-        InFlightRequest.Outcome outcome = request.getOutcome();
+    private boolean discardResponse(QueuedResponse response) {
+        QueuedResponse.Outcome outcome = response.getOutcome();
         if (outcome == null) {
             return false;
         }
         outcome.segments().forEach(ByteBuf::release);
-        addUnsentBytes(request.getRequestClass().getResponsePool(), -outcome.sizeBytes());
+        addUnsentBytes(response.getRequestClass().getResponsePool(), -outcome.sizeBytes());
         return true;
     }
 }
