@@ -2,24 +2,23 @@ package io.runflat.local.cluster;
 
 import io.runflat.local.CommandException;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.LinkOption;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Selects loopback ports. A port is unbound while its node starts or is stopped, so this process also locks the byte
- * with the port's index in a shared file until it exits. That keeps concurrent test processes apart.
+ * Selects loopback ports. A port is unbound while its node starts or is stopped, so this process also binds the UDP
+ * port of the same number until it exits. That keeps concurrent test processes apart, whichever user runs them.
  */
 public final class Ports {
-    private static @Nullable FileChannel lockFile;
+    /** Keeps the sockets reachable, since garbage collection would close them. */
+    private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
 
     private Ports() {}
 
@@ -28,7 +27,7 @@ public final class Ports {
         return ThreadLocalRandom.current()
                 .ints(100, 10_000, 18_000)
                 .filter(first -> IntStream.range(first, first + portCount).allMatch(Ports::isPortFree))
-                .filter(first -> lockPorts(first, portCount))
+                .filter(first -> tryBindUdpPorts(first, portCount))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("Found no " + portCount + " consecutive free ports"));
     }
@@ -43,19 +42,17 @@ public final class Ports {
         }
     }
 
-    private static boolean lockPorts(int firstPort, int portCount) {
-        Path path = Path.of(
-                System.getProperty("java.io.tmpdir"), "runflat-ports-" + System.getProperty("user.name") + ".lock");
+    private static boolean tryBindUdpPorts(int firstPort, int portCount) {
+        List<DatagramSocket> sockets = new ArrayList<>();
         try {
-            if (lockFile == null) {
-                lockFile = FileChannel.open(
-                        path, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+            for (int port = firstPort; port < firstPort + portCount; port++) {
+                sockets.add(new DatagramSocket(port, InetAddress.ofLiteral(Node.HOST)));
             }
-            return lockFile.tryLock(firstPort, portCount, false) != null;
-        } catch (OverlappingFileLockException _) {
+        } catch (SocketException _) {
+            sockets.forEach(DatagramSocket::close);
             return false;
-        } catch (IOException e) {
-            throw new CommandException("Cannot lock " + path, e);
         }
+        RESERVATIONS.addAll(sockets);
+        return true;
     }
 }
