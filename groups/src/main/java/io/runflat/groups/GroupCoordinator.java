@@ -8,6 +8,7 @@ import io.runflat.groups.log.GroupLogReplayer.Progress;
 import io.runflat.groups.log.LogEntry.StoredOffset;
 import io.runflat.groups.log.LogTrimmer;
 import io.runflat.groups.log.LogWriter;
+import io.runflat.groups.log.ReadQueue;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
@@ -45,6 +46,7 @@ final class GroupCoordinator {
     private final RandomGenerator random;
     private final GroupLogReplayer replayer;
     private final LogWriter writer;
+    private final ReadQueue reads;
     private final ClusterClock clock;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
@@ -69,6 +71,7 @@ final class GroupCoordinator {
         this.storeMemory = memory.reserveBytes(0);
         this.replayer = new GroupLogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
+        this.reads = new ReadQueue(partition, loop, writer, config.commitTimeoutMs());
     }
 
     /** {@code onClosed} runs once the replica is deleted or its directory has failed. */
@@ -95,14 +98,10 @@ final class GroupCoordinator {
         }
     }
 
-    /**
-     * Reads behind a barrier entry. A leader that was replaced without noticing cannot commit one, so it cannot return
-     * offsets that its successor has overwritten.
-     */
     void fetchOffsets(String groupId, Consumer<GroupOffsets> callback) {
         Consumer<GroupError> onFailed = error -> callback.accept(GroupOffsets.createFailure(error));
         serveRequest(
-                _ -> writer.writeBarrier(error -> {
+                _ -> reads.addRead(error -> {
                     if (error == GroupError.NONE) {
                         serveRequest(leader -> callback.accept(leader.offsets().getOffsets(groupId)), onFailed);
                     } else {

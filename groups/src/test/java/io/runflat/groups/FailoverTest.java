@@ -11,10 +11,12 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
+import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupState;
 import io.runflat.replication.PartitionError;
 import io.runflat.storage.ReadStatus;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -114,6 +116,29 @@ class FailoverTest {
     }
 
     @Test
+    void fetchesOffsetsWhileThePartitionRefusesWrites() {
+        cluster.commitOffset(ORDERS_0, 5);
+        log.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
+
+        assertThat(cluster.commitOffset(ORDERS_0, 6)).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
+    }
+
+    /** A client may send the fetch right behind an asynchronous commit. */
+    @Test
+    void fetchWaitsForAnEarlierCommit() {
+        log.suspendCommits();
+        var _ = cluster.startCommit(ORDERS_0, 5);
+        var fetch = new CompletableFuture<GroupOffsets>();
+        cluster.getLeader().fetchOffsets(GroupCluster.GROUP_ID, fetch::complete);
+        cluster.runForMs(100);
+        assertThat(fetch).isNotDone();
+
+        log.commitAll();
+        assertThat(cluster.awaitResult(fetch).offsets()).containsOnlyKeys(ORDERS_0);
+    }
+
+    @Test
     void appliesCommitThatSucceedsAfterItsTimeout() {
         log.suspendCommits();
         var commit = cluster.startCommit(ORDERS_0, 5);
@@ -122,7 +147,7 @@ class FailoverTest {
         log.completeAppends(PartitionError.REQUEST_TIMED_OUT);
         assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
 
-        log.resumeCommits();
+        log.commitAll();
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
     }
 

@@ -54,6 +54,11 @@ final class FakeReplica extends InMemoryPartition {
     }
 
     @Override
+    public boolean confirmLeadershipAfter(long timeNanos) {
+        return isLeader() && info.leaderEpoch() == log.getInfo().leaderEpoch();
+    }
+
+    @Override
     public TopicInfo getTopic() {
         return log.getTopic();
     }

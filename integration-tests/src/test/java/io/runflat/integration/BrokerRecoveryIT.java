@@ -14,6 +14,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -119,6 +120,35 @@ class BrokerRecoveryIT {
         topic.appendValues(100, 0);
         topic.assertLogHasAcknowledgedValues();
         probe.waitUntilFullyReplicated();
+    }
+
+    @Test
+    void committedOffsetsAreReadableWithOneBroker() throws Exception {
+        CheckedTopic topic = new CheckedTopic(cluster, "one-broker");
+        Map<TopicPartition, OffsetAndMetadata> offsets =
+                Map.of(new TopicPartition("one-broker", 0), new OffsetAndMetadata(7));
+        try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+            admin.alterConsumerGroupOffsets("readers", offsets).all().get();
+            int coordinatorId = admin.describeConsumerGroups(List.of("readers"))
+                    .all()
+                    .get()
+                    .get("readers")
+                    .coordinator()
+                    .id();
+            List<Integer> otherIds = cluster.getBrokerIds().stream()
+                    .filter(id -> id != coordinatorId)
+                    .toList();
+            otherIds.forEach(cluster::stopNode);
+            try {
+                assertThat(admin.listConsumerGroupOffsets("readers")
+                                .partitionsToOffsetAndMetadata()
+                                .get())
+                        .isEqualTo(offsets);
+            } finally {
+                cluster.startNodes(otherIds);
+            }
+        }
+        topic.waitUntilFullyReplicated();
     }
 
     @Test

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** The value of one record in the offsets topic. These types and those of their components are the stored format. */
 public sealed interface LogEntry {
-    /** Changes nothing. Its commit proves that the writer was still the leader after a read arrived. */
+    /** Changes nothing. Earlier releases wrote one for each offset fetch. */
     @WireTag(1)
     record ReadBarrier() implements LogEntry {}
 

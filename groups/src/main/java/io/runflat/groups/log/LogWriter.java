@@ -4,11 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.groups.log.LogEntry.Change;
 import io.runflat.groups.log.LogEntry.GroupChange;
-import io.runflat.groups.log.LogEntry.ReadBarrier;
 import io.runflat.groups.log.LogEntry.SnapshotChunk;
 import io.runflat.groups.model.GroupError;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +24,8 @@ public final class LogWriter {
     private final Partition partition;
     private final EventLoop loop;
     private final int timeoutMs;
+    private final SequencedSet<Long> pendingWriteIndexes = new LinkedHashSet<>();
+    private long writeCount;
 
     public LogWriter(Partition partition, EventLoop loop, int timeoutMs) {
         this.partition = partition;
@@ -38,8 +41,14 @@ public final class LogWriter {
         });
     }
 
-    public void writeBarrier(Consumer<GroupError> callback) {
-        writeEntry(new ReadBarrier(), Integer.MAX_VALUE, callback);
+    /** The number of writes that have started. */
+    long getWriteCount() {
+        return writeCount;
+    }
+
+    /** Returns whether the first {@code count} writes have all succeeded or failed. */
+    boolean hasCompletedWrites(long count) {
+        return pendingWriteIndexes.isEmpty() || pendingWriteIndexes.getFirst() >= count;
     }
 
     void writeChunk(SnapshotChunk chunk, Consumer<GroupError> callback) {
@@ -51,12 +60,17 @@ public final class LogWriter {
         if (batch.readableBytes() > maxBytes) {
             loop.execute(() -> callback.accept(GroupError.MESSAGE_TOO_LARGE));
         } else {
+            long writeIndex = writeCount++;
+            pendingWriteIndexes.add(writeIndex);
             partition.append(
                     batch,
                     0,
                     batch.readableBytes(),
                     timeoutMs,
-                    (error, _) -> loop.execute(() -> callback.accept(toGroupError(error))));
+                    (error, _) -> loop.execute(() -> {
+                        pendingWriteIndexes.remove(writeIndex);
+                        callback.accept(toGroupError(error));
+                    }));
         }
         batch.release();
     }
