@@ -110,7 +110,7 @@ At faba951, on a local cluster of three brokers, raw Produce requests wrote one 
 
 | Heap | Steps | Result |
 |---|---|---|
-| 512 MiB | 1,000,000 IDs | 677,811 accepted, and the rest refused retriably with a warning. Rows are counted once a second, so that is above the limit of 524,288. Ten new Java producers of another topic wrote 1,000 records in 0.5 s |
+| 512 MiB | 1,000,000 IDs | 677,811 accepted, and the rest refused retriably with a warning. Rows were counted once a second, so that is above the limit of 524,288; each append now counts its row (`burstOfNewProducersStopsAtTheLimit`). Ten new Java producers of another topic wrote 1,000 records in 0.5 s |
 | 3 GiB | 2,650,000 IDs, a checkpoint of 339 MB, and a clean restart | Serving after 6 s. All records of both topics were read, and 203,847 retries got their original offsets |
 | 3 GiB | Then a log start of 2,600,000, and a wiped follower | It led after 8 s and gave the same answers, also after a restart from its own checkpoint |
 

@@ -326,6 +326,18 @@ class IdempotenceTest {
     }
 
     @Test
+    void burstOfNewProducersStopsAtTheLimit() {
+        TestBroker leader = cluster.getBroker(1);
+        var results = LongStream.range(0, 3 * TestBroker.MAX_PRODUCER_COUNT)
+                .mapToObj(producerId -> leader.append(0, producerId, 0, 0))
+                .toList();
+
+        assertThat(results)
+                .filteredOn(result -> cluster.waitForResult(result).error == PartitionError.NONE)
+                .hasSize(TestBroker.MAX_PRODUCER_COUNT);
+    }
+
+    @Test
     void expiredProducerContinuesAtOnceWhileItsRowIsRetained() {
         TestBroker leader = cluster.getBroker(2);
         leader.storageConfig = leader.storageConfig

@@ -21,7 +21,7 @@ final class ProducerExpirer {
     private final long timeoutMs;
     private final long earlyTimeoutMs;
     private final ProducerQuota quota;
-    private Map<TopicId, Long> publishedCounts = Map.of();
+    private Map<TopicId, Long> publishedCounts = new HashMap<>();
     private long lastExpirationMs;
     private long lastEarlyExpirationMs;
 
@@ -53,6 +53,13 @@ final class ProducerExpirer {
         }
     }
 
+    /** Charges a new row at once, so that a burst of producers stops at the limit. */
+    void publishNewRow(TopicId topicId) {
+        publishedCounts.merge(topicId, 1L, Long::sum);
+        quota.addRows(topicId, 1);
+    }
+
+    /** Accounts for all other changes, such as expired rows, snapshots and deleted logs. */
     void publishCount(Collection<WalBackedLog> logs) {
         Map<TopicId, Long> counts = new HashMap<>();
         for (WalBackedLog log : logs) {

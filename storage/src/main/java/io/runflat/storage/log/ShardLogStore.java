@@ -43,7 +43,6 @@ public final class ShardLogStore implements LogStore {
 
     private final DirectoryStatus status;
     private final DelayProbe delayProbe;
-    private final ProducerExpirer producerExpirer;
     private final Map<PartitionId, WalBackedLog> logs = new LinkedHashMap<>();
 
     /** Never has a quorum until {@link #setClusterClock} replaces it. */
@@ -73,7 +72,6 @@ public final class ShardLogStore implements LogStore {
         this.retentionChecks = new SlicedWork(loop, 1, () -> {});
         this.lastRetentionMs = shard.getTickTimeMs();
         this.clusterClock = new ClusterClock(loop.getClock(), Integer.MAX_VALUE);
-        this.producerExpirer = new ProducerExpirer(config, services.producerQuota(), shard.getTickTimeMs());
         this.backlogBytes = memory.getFlushableBytes();
         this.scrubber = new Scrubber(shard, logs.values());
         damagePublisher.publishDamage(
@@ -242,9 +240,9 @@ public final class ShardLogStore implements LogStore {
         if (shard.getTickTimeMs() - lastRetentionMs >= config.timing().retentionCheckMs()) {
             lastRetentionMs = shard.getTickTimeMs();
             applyRetention();
-            producerExpirer.publishCount(logs.values());
+            shard.producerExpirer.publishCount(logs.values());
         }
-        producerExpirer.expireIfDue(logs.values(), shard.getTickTimeMs());
+        shard.producerExpirer.expireIfDue(logs.values(), shard.getTickTimeMs());
     }
 
     private void applyRetention(List<WalBackedLog> slice) {

@@ -17,6 +17,7 @@ final class ShardResources {
     final EventLoop loop;
     final ShardMemory memory;
     final WalSubmitter submitter;
+    final ProducerExpirer producerExpirer;
 
     /** Segments whose removal is not yet durable, in WAL order. */
     private final Queue<List<Segment>> pendingDeletions = new ArrayDeque<>();
@@ -30,6 +31,7 @@ final class ShardResources {
         this.memory = memory;
         this.submitter = new WalSubmitter(loop, services.walWriter());
         updateTickTime();
+        this.producerExpirer = new ProducerExpirer(config, services.producerQuota(), tickTimeMs);
     }
 
     /** The monotonic time of the last tick, which saves a clock call per batch. */

@@ -155,7 +155,11 @@ final class WalBackedLog implements PartitionLog {
             appendLostRange(LostRange.readPlaceholder(source, index));
             return;
         }
+        int producerCount = state.producers.getProducerCount();
         TailChunk chunk = state.appendBatch(source, index, length, shard.getTickTimeMs());
+        if (state.producers.getProducerCount() > producerCount) {
+            shard.producerExpirer.publishNewRow(getPartitionId().topicId());
+        }
         if (length < shard.config.sharing().minBatchBytes()) {
             journal.logBatch(chunk, length);
         } else {
