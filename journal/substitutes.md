@@ -57,6 +57,16 @@ each, of a whole simulated cluster with 30 brokers and 60,000 partitions, on a b
 Taking any free broker would protect more partitions, such as those of a failed rack. But a commit could then be on two disks of
 one rack, which it never was before. Such partitions stay without a substitute.
 
+This was reconsidered for a rack that fails as a whole, and kept (`RackFailureTest`). With three racks:
+
+| Option | A stall during the outage | A second rack is lost |
+|---|---|---|
+| No substitute (chosen) | Visible | Writes stop, and nothing is lost |
+| A substitute in a surviving rack | Hidden | Commits on its two disks are lost |
+| The same, but the two replicas of a rack count as one disk | Hidden in one of the two racks | Nothing is lost |
+
+Both alternatives add 50% to the writes of brokers that have just taken 50% more leaders. Operators set `broker.rack` to survive a rack's loss.
+
 ## Replacement
 
 The four neighbors that hold the temporary substitutes would each have to copy 4.75 TB of a 19 TB broker: 8.8 hours at
