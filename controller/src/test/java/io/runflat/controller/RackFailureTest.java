@@ -3,7 +3,6 @@ package io.runflat.controller;
 import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.runflat.metadata.Substitute;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,8 +25,8 @@ class RackFailureTest extends SubstituteFixture {
         runForMs(GRACE_PERIOD_MS + 500);
 
         assertThat(getSubstitutes()).singleElement().satisfies(substitute -> {
-assertThat(substitute.brokerId()).isIn(4, 8, 12);
-assertThat(substitute.role()).isEqualTo(PERMANENT);
-});
+            assertThat(substitute.brokerId()).isIn(4, 8, 12);
+            assertThat(substitute.role()).isEqualTo(PERMANENT);
+        });
     }
 }

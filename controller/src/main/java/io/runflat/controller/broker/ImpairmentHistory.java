@@ -1,5 +1,6 @@
 package io.runflat.controller.broker;
 
+import io.runflat.common.RelapseBackoff;
 import io.runflat.metadata.Impairment;
 
 /**
@@ -10,18 +11,16 @@ final class ImpairmentHistory {
     private static final long SLOW_HEALTHY_PERIOD_MS = 20_000;
     private static final long UNREACHABLE_HEALTHY_PERIOD_MS = 3_000;
     private static final long EARLY_HEALTHY_PERIOD_MS = 3_000;
-    private static final int MAX_RELAPSE_COUNT = 5;
-
-    /** A demotion within this time after a recovery is a relapse. */
+    private static final int MAX_BACKOFF_FACTOR = 32;
     private static final long RELAPSE_WINDOW_MS = 60_000;
 
+    private final RelapseBackoff backoff = new RelapseBackoff(MAX_BACKOFF_FACTOR, RELAPSE_WINDOW_MS);
+    private long timeMs;
     private long healthyMs;
     private long lostPeersMs;
-    private long remainingRelapseWindowMs;
-    private int relapseCount;
 
     void advanceTime(long elapsedMs, boolean isRecovering, boolean hasLostPeers) {
-        remainingRelapseWindowMs = Math.max(0, remainingRelapseWindowMs - elapsedMs);
+        timeMs += elapsedMs;
         healthyMs = isRecovering ? healthyMs + elapsedMs : 0;
         lostPeersMs = hasLostPeers ? lostPeersMs + elapsedMs : 0;
     }
@@ -34,18 +33,18 @@ final class ImpairmentHistory {
     boolean hasRecovered(Impairment impairment) {
         long periodMs =
                 impairment == Impairment.UNREACHABLE_PEERS ? UNREACHABLE_HEALTHY_PERIOD_MS : SLOW_HEALTHY_PERIOD_MS;
-        return healthyMs >= periodMs << relapseCount;
+        return healthyMs >= backoff.scalePeriodMs(periodMs);
     }
 
     boolean mayRecoverEarly() {
-        return healthyMs >= EARLY_HEALTHY_PERIOD_MS << relapseCount;
+        return healthyMs >= backoff.scalePeriodMs(EARLY_HEALTHY_PERIOD_MS);
     }
 
     void recordDemotion() {
-        relapseCount = remainingRelapseWindowMs > 0 ? Math.min(relapseCount + 1, MAX_RELAPSE_COUNT) : 0;
+        backoff.recordFailure(timeMs);
     }
 
     void recordRecovery() {
-        remainingRelapseWindowMs = RELAPSE_WINDOW_MS;
+        backoff.recordRecovery(timeMs);
     }
 }

@@ -1,6 +1,7 @@
 package io.runflat.controller.partition;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.RelapseBackoff;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.ReplicaCondition;
@@ -16,7 +17,7 @@ final class ReplicaOutages {
     /** A failure within this time after the replicas took their slots back is a relapse. */
     private static final long RELAPSE_WINDOW_MS = 60_000;
 
-    private static final int MAX_DOUBLINGS = 4;
+    private static final int MAX_BACKOFF_FACTOR = 16;
 
     /** A new process is unlikely to have its predecessor's fault. */
     private static final int RESTART_DELAY_DIVISOR = 10;
@@ -24,13 +25,13 @@ final class ReplicaOutages {
     private record Location(int brokerId, DirectoryId directoryId) {}
 
     final class Outage {
+        private final RelapseBackoff backoff = new RelapseBackoff(MAX_BACKOFF_FACTOR, RELAPSE_WINDOW_MS);
         private ReplicaCondition condition;
         private long startEpoch;
         private long currentEpoch;
         private long durationMs;
         private long recoveredMs;
         private long unusedMs;
-        private int relapseCount;
 
         private Outage(ReplicaCondition condition, long brokerEpoch) {
             this.condition = condition;
@@ -51,7 +52,7 @@ final class ReplicaOutages {
 
         private long getReturnDelayMs() {
             long baseMs = config.returnDelayMs() / (currentEpoch == startEpoch ? 1 : RESTART_DELAY_DIVISOR);
-            return baseMs << Math.min(relapseCount, MAX_DOUBLINGS);
+            return backoff.scalePeriodMs(baseMs);
         }
 
         private void updateCondition(ReplicaCondition newCondition, long brokerEpoch) {
@@ -59,7 +60,8 @@ final class ReplicaOutages {
                 if (recoveredMs >= getReturnDelayMs()) {
                     durationMs = 0;
                     startEpoch = currentEpoch;
-                    relapseCount++;
+                    backoff.recordRecovery(timeMs - unusedMs);
+                    backoff.recordFailure(timeMs);
                 }
                 recoveredMs = 0;
             }
@@ -71,6 +73,7 @@ final class ReplicaOutages {
     private final SubstituteConfig config;
     private final MetadataState state;
     private final Map<Location, Outage> outages = new LinkedHashMap<>();
+    private long timeMs;
 
     ReplicaOutages(SubstituteConfig config, MetadataState state) {
         this.config = config;
@@ -93,6 +96,7 @@ final class ReplicaOutages {
 
     /** Counts {@code elapsedMs} under the previous conditions, and then reads the current ones. */
     void advanceTime(long elapsedMs) {
+        timeMs += elapsedMs;
         outages.entrySet().removeIf(entry -> {
             Outage outage = entry.getValue();
             outage.durationMs += elapsedMs;

@@ -1,5 +1,7 @@
 package io.runflat.replication.leader;
 
+import io.runflat.common.RelapseBackoff;
+
 /** Measures how long one follower leaves data unacknowledged, and delays the readmission of one that keeps lagging. */
 final class LagDetector {
     static final long BASE_TIMEOUT_MS = 250;
@@ -12,8 +14,8 @@ final class LagDetector {
     static final long UNAVAILABLE_DELAY_MS = 750;
 
     private static final long MIN_READMISSION_DELAY_MS = 500;
-    private static final long MAX_READMISSION_DELAY_MS = 16_000;
-    private static final long STABLE_PERIOD_MS = 60_000;
+    private static final int MAX_BACKOFF_FACTOR = 32;
+    private static final long RELAPSE_WINDOW_MS = 60_000;
 
     enum Status {
         IN_SYNC,
@@ -21,12 +23,12 @@ final class LagDetector {
         UNAVAILABLE
     }
 
+    private final RelapseBackoff backoff = new RelapseBackoff(MAX_BACKOFF_FACTOR, RELAPSE_WINDOW_MS);
     private Status status = Status.IN_SYNC;
     /** The log end at {@link #probeTimeMs}. Lag is the age of a probe that the follower has not passed. */
     private long probeOffset;
 
     private long probeTimeMs;
-    private long readmissionDelayMs;
     private long readmissionTimeMs;
     private int catchUpCountSinceRemoval;
 
@@ -63,10 +65,8 @@ final class LagDetector {
     }
 
     void recordRemoval(long nowMs) {
-        boolean wasStable = nowMs - readmissionTimeMs > STABLE_PERIOD_MS;
-        readmissionDelayMs =
-                Math.clamp(wasStable ? 0 : 2 * readmissionDelayMs, MIN_READMISSION_DELAY_MS, MAX_READMISSION_DELAY_MS);
-        readmissionTimeMs = nowMs + readmissionDelayMs;
+        backoff.recordFailure(nowMs);
+        delayReadmission(nowMs);
         catchUpCountSinceRemoval = 0;
     }
 
@@ -76,11 +76,16 @@ final class LagDetector {
      */
     void recordCatchUp(long nowMs) {
         if (!isReadmissionDue(nowMs) && ++catchUpCountSinceRemoval > 1) {
-            readmissionTimeMs = nowMs + readmissionDelayMs;
+            delayReadmission(nowMs);
         }
     }
 
     boolean isReadmissionDue(long nowMs) {
         return nowMs >= readmissionTimeMs;
+    }
+
+    private void delayReadmission(long nowMs) {
+        readmissionTimeMs = nowMs + backoff.scalePeriodMs(MIN_READMISSION_DELAY_MS);
+        backoff.recordRecovery(readmissionTimeMs);
     }
 }

@@ -2,6 +2,7 @@ package io.runflat.storage.directory;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.RelapseBackoff;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.IoTask;
@@ -29,6 +30,8 @@ final class HealthMonitor {
     /** While a directory is degraded, its partitions have one copy less and its backlog grows. */
     private static final int MAX_BACKOFF_FACTOR = 3;
 
+    private static final int RELAPSE_WINDOW_HEALTHY_PERIODS = 6;
+
     private final DirectoryServices services;
     private final DirectoryContext context;
     private final StorageConfig config;
@@ -37,6 +40,7 @@ final class HealthMonitor {
     private final MemoryBudget budget;
     private final List<MonitoredLoop> readLoops;
     private final BandwidthProbe bandwidthProbe;
+    private final RelapseBackoff backoff;
     private final AtomicBoolean maintenancePending = new AtomicBoolean();
     private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
     private long lastTickMs;
@@ -44,7 +48,6 @@ final class HealthMonitor {
     private long lastSlowMs;
     private long lastSequence;
     private long recoveredBacklogBytes;
-    private int backoffFactor;
     private boolean degraded;
 
     HealthMonitor(DirectoryServices services, EventLoop loop, List<ShardLogStore> stores, MemoryBudget budget) {
@@ -56,6 +59,9 @@ final class HealthMonitor {
         this.budget = budget;
         this.readLoops = services.segmentReader().getLoops();
         this.bandwidthProbe = new BandwidthProbe(context);
+        this.backoff = new RelapseBackoff(
+                MAX_BACKOFF_FACTOR,
+                RELAPSE_WINDOW_HEALTHY_PERIODS * config.timing().healthyPeriodMs());
         this.recoveredBacklogBytes = getBacklogBytes();
         this.lastTickMs = context.clock().getMonotonicMs();
         this.observedSinceMs = lastTickMs;
@@ -111,19 +117,17 @@ final class HealthMonitor {
             }
             lastSlowMs = nowMs;
         } else if (degraded
-                && nowMs - lastSlowMs >= backoffFactor * config.timing().healthyPeriodMs()
+                && nowMs - lastSlowMs >= backoff.scalePeriodMs(config.timing().healthyPeriodMs())
                 && bandwidthProbe.confirmBandwidth()) {
             degraded = false;
+            backoff.recordRecovery(nowMs);
             context.status().setDegraded(false);
             LOGGER.info("Data directory {} is healthy again", context.path());
         }
     }
 
-    /** A disk that stalls intermittently passes the probes, so each relapse doubles the healthy period. */
     private void enterDegradedState(long nowMs, long stallMs, long backlogBytes) {
-        boolean relapse = backoffFactor > 0
-                && nowMs - lastSlowMs < (backoffFactor + 6) * config.timing().healthyPeriodMs();
-        backoffFactor = relapse ? Math.min(MAX_BACKOFF_FACTOR, 2 * backoffFactor) : 1;
+        backoff.recordFailure(nowMs);
         degraded = true;
         context.status().setDegraded(true);
         CodeProbes.recordHit("storage.directory_degraded");
