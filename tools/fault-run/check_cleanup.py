@@ -6,6 +6,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 MAX_SCAN_DELAY_S = 30
+RETENTION_S = 45
 
 
 @dataclass
@@ -48,11 +49,12 @@ def assign_offsets(checker, writes):
     return logs
 
 
-def check_retention(checker):
+def check_retention(checker, prefix="retention"):
     """No record leaves the log within retention_s of its send, and records do leave it."""
-    logs = assign_offsets(checker, read_writes(checker, "retention-writer"))
+    logs = assign_offsets(checker, read_writes(checker, f"{prefix}-writer"))
     trimmed_partitions = set()
-    for path in checker.list_histories("retention-poller"):
+    scanner_paths = sorted(checker.directory.glob(f"{prefix}-scanner*.jsonl"))
+    for path in checker.list_histories(f"{prefix}-poller") + scanner_paths:
         for kind, event_time, fields in checker.read_history(path):
             if kind != "log-start" or fields[1] == 0:
                 continue
@@ -60,11 +62,11 @@ def check_retention(checker):
             trimmed_partitions.add(partition)
             log = logs[partition]
             age_s = event_time - log[start_offset - 1].send_time if start_offset <= len(log) else 0
-            checker.counts["retention log starts within 10 s of the limit"] += age_s < retention_s + 10
+            checker.counts[f"{prefix} log starts within 10 s of the limit"] += age_s < retention_s + 10
             if age_s < retention_s:
                 checker.report_violation("EARLY_DELETION", event_time, *fields, log[start_offset - 1 : start_offset])
     for partition in logs.keys() - trimmed_partitions:
-        checker.report_violation("NO_DELETION", partition)
+        checker.report_violation("NO_DELETION", prefix, partition)
 
 
 def check_scanned_records(checker, log, records, details):
@@ -83,13 +85,16 @@ def check_scanned_records(checker, log, records, details):
     return last_offsets
 
 
-def check_scanned_keys(checker, writes_by_key, last_offsets, start_time, end_time, delete_retention_s, details):
+def check_scanned_keys(checker, writes_by_key, last_offsets, delete_retention_s, retention_s, details):
     """Checks each key whose last send before the scan's end was acknowledged before the scan's start."""
+    _, start_time, end_time, _ = details
     for key, writes in writes_by_key.items():
         index = bisect.bisect(writes, end_time, key=lambda write: write.send_time)
         if index == 0 or writes[index - 1].ack_time >= start_time:
             continue
         latest, last_offset = writes[index - 1], last_offsets.get(key)
+        if last_offset is None and end_time - latest.send_time >= retention_s:
+            continue
         checker.counts["compacted keys checked"] += 1
         if last_offset == latest.offset:
             continue
@@ -118,15 +123,15 @@ def check_scan_progress(checker, scans):
             checker.report_violation("STALLED_SCAN", name, start_time, end_time, partition)
 
 
-def check_compaction(checker):
+def check_compaction(checker, prefix="compaction", retention_s=math.inf):
     """A scan has each key's latest value and no deleted key, and compaction does remove records."""
-    logs = assign_offsets(checker, read_writes(checker, "compaction-writer"))
+    logs = assign_offsets(checker, read_writes(checker, f"{prefix}-writer"))
     keys = defaultdict(lambda: defaultdict(list))
     for partition, log in logs.items():
         for write in log:
             keys[partition][write.key].append(write)
     scans = []
-    for path in checker.list_histories("compaction-scanner"):
+    for path in checker.list_histories(f"{prefix}-scanner"):
         is_final = False
         for kind, end_time, fields in checker.read_history(path):
             is_final = is_final or kind == "final-scans"
@@ -136,11 +141,9 @@ def check_compaction(checker):
             details = (path.stem, start_time, end_time, partition)
             scans.append((details, is_complete))
             last_offsets = check_scanned_records(checker, logs[partition], records, details)
-            checker.counts["compaction complete scans"] += is_complete
+            checker.counts[f"{prefix} complete scans"] += is_complete
             if is_complete:
-                check_scanned_keys(
-                    checker, keys[partition], last_offsets, start_time, end_time, delete_retention_s, details
-                )
+                check_scanned_keys(checker, keys[partition], last_offsets, delete_retention_s, retention_s, details)
             if is_final and not is_complete:
                 checker.report_violation("INCOMPLETE_READ", *details)
             elif is_final and len(records) == len(logs[partition]):

@@ -8,7 +8,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from check_cleanup import assign_offsets, check_compaction, check_retention, read_writes
+from check_cleanup import RETENTION_S, assign_offsets, check_compaction, check_retention, read_writes
 from fault_schedule import BROKER_IDS
 
 SOCKET_TIMEOUT_S = 3
@@ -334,6 +334,8 @@ class HistoryChecker:
         check_retention(self)
         if any(self.directory.glob("compaction*")):
             check_compaction(self)
+            check_compaction(self, "expiry", RETENTION_S)
+            check_retention(self, "expiry")
         self.check_producer_epochs()
         self.check_node_events()
 

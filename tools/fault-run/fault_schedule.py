@@ -9,6 +9,9 @@ CONTROLLER_IDS = [101, 102, 103]
 ACTIVE_CONTROLLER = "active-controller"
 COMMON_KINDS = ["kill", "kill", "pause", "pause", "stop", "stall", "stall-all", "io-error", "injected-full", "full"]
 OUTAGE_KINDS = ["kill", "stop", "stop", "pause", "stall", "stall-all", "io-error", "throttle"]
+# Shorter than the default, so that the longer outages get permanent substitutes.
+GRACE_PERIOD_S = 25
+LONG_OUTAGE_S = 45
 DAY_S = 86400
 CLOCK_OFFSETS_S = [8 * DAY_S, -DAY_S, 3650 * DAY_S, 600, -600]
 DESTRUCTIVE_KINDS = {"wipe", "old-disk", "corrupt"}
@@ -40,7 +43,7 @@ class Fault(NamedTuple):
 def draw_substitute_faults(rng, start_s):
     """One broker is out long enough for substitutes. Others fail while those serve, and while it backfills."""
     first_id, second_id, third_id, *other_ids = rng.sample(BROKER_IDS, len(BROKER_IDS))
-    length_s = rng.choice([14, 20, 26])
+    length_s = rng.choice([14, 20, 26, LONG_OUTAGE_S])
     return [
         Fault(start_s, rng.choice(OUTAGE_KINDS), [first_id], length_s),
         Fault(start_s + rng.uniform(1, 6), rng.choice(OUTAGE_KINDS), [second_id], rng.choice([2, 4, 8])),
@@ -82,14 +85,18 @@ def draw_round(rng, start_s, destructive_kind, destructive_id):
             # Pausing the remaining broker makes the delayed ISR proposals stale.
             faults.append(Fault(start_s + 1, "pause", list(set(BROKER_IDS) - set(targets)), 2.5))
         start_s += length_s + rng.uniform(2, 6) + (7 if targets == BROKER_IDS else 0)
-    faults.append(Fault(start_s + 5, destructive_kind, [destructive_id]))
+    outage_s = rng.choice([0, LONG_OUTAGE_S]) if destructive_id in BROKER_IDS else 0
+    faults.append(Fault(start_s + 5, destructive_kind, [destructive_id], outage_s))
     if destructive_id in BROKER_IDS:
         # The lost disk may hold substitutes of the first peer. The second fails during the backfill.
         first_id, second_id = rng.sample([node_id for node_id in BROKER_IDS if node_id != destructive_id], 2)
         faults.append(Fault(start_s, "kill", [first_id], 8))
         faults.append(Fault(start_s + rng.uniform(8, 13), rng.choice(["kill", "stall", "stop"]), [second_id], 2))
+        if outage_s:
+            # Interrupts the copying by permanent substitutes.
+            faults.append(Fault(start_s + 5 + GRACE_PERIOD_S + rng.uniform(1, 5), "kill", [first_id], 1))
     # Leaves time to become healthy, which the next round's loss of a disk requires.
-    return faults, start_s + 45
+    return faults, start_s + max(45, outage_s + 25)
 
 
 def build_schedule(seed, duration_s):

@@ -5,15 +5,17 @@ import itertools
 import random
 import time
 
+from check_cleanup import RETENTION_S
 from confluent_kafka import OFFSET_BEGINNING, OFFSET_INVALID, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
 from record_admin import SHORT_TIMEOUTS
 
 PRODUCER_CONFIG = {**SHORT_TIMEOUTS, "request.timeout.ms": 3000, "enable.idempotence": True}
-RETENTION_S = 45
 # By partition. Timestamps that are far in the past or in the future must not shorten the retention time either.
 TIMESTAMP_OFFSETS_S = [0, 0, 0, 0, 0, 0, 0, 0, -3600, -3600, 1800, 1800]
 COMPACTED_TOPIC = "compacted"
+# Has cleanup.policy=compact,delete.
+EXPIRING_TOPIC = "expiring"
 COMPACTED_PARTITION_COUNT = 12
 DELETE_RETENTION_S = 20
 SCAN_TIMEOUT_S = 60
@@ -56,9 +58,9 @@ def write_retained_records(recorder):
     write_records(recorder, "retention", 120, build_record)
 
 
-def poll_log_starts(recorder):
+def poll_log_starts(recorder, topic, partition_count):
     """Uses a new admin client for every few requests, because librdkafka's keeps a stale leader epoch after an error."""
-    specs = {TopicPartition("retention", index): OffsetSpec.earliest() for index in range(len(TIMESTAMP_OFFSETS_S))}
+    specs = {TopicPartition(topic, index): OffsetSpec.earliest() for index in range(partition_count)}
     for index in itertools.takewhile(lambda _: recorder.is_running(), itertools.count()):
         if index % 4 == 0:
             admin = AdminClient({**recorder.config, "socket.timeout.ms": 3000})
@@ -76,7 +78,7 @@ def build_compacted_value(sequence):
     return f"{sequence} {'x' * (sequence % 200)}".encode()
 
 
-def write_compacted_records(recorder):
+def write_compacted_records(recorder, topic):
     """Each key is written for a while and then never again, so its last value or tombstone has to last."""
 
     def build_record(sequence):
@@ -92,11 +94,13 @@ def write_compacted_records(recorder):
         "max.compaction.lag.ms": "3000",
         "segment.ms": "3000",
     }
-    create_topic(recorder, COMPACTED_TOPIC, COMPACTED_PARTITION_COUNT, config)
-    write_records(recorder, COMPACTED_TOPIC, 150, build_record, {"compression.type": "lz4", "linger.ms": 100})
+    if topic == EXPIRING_TOPIC:
+        config |= {"cleanup.policy": "compact,delete", "retention.ms": str(RETENTION_S * 1000)}
+    create_topic(recorder, topic, COMPACTED_PARTITION_COUNT, config)
+    write_records(recorder, topic, 150, build_record, {"compression.type": "lz4", "linger.ms": 100})
 
 
-def scan_partition(recorder, partition, overrides):
+def scan_partition(recorder, topic, partition, overrides):
     """Records one read from the log start to the end, as [offset, sequence, key, is_tombstone] for each record."""
     consumer = recorder.create_consumer(
         recorder.name, {"enable.partition.eof": True, "debug": "topic,fetch", **overrides}
@@ -104,10 +108,10 @@ def scan_partition(recorder, partition, overrides):
     start_time, records, is_complete = time.time(), [], False
     try:
         # A follower may report an end that is behind the leader's.
-        _, end_offset = consumer.get_watermark_offsets(TopicPartition(COMPACTED_TOPIC, partition), 10) or (0, -1)
+        _, end_offset = consumer.get_watermark_offsets(TopicPartition(topic, partition), 10) or (0, -1)
     except KafkaException:
         end_offset = -1
-    consumer.assign([TopicPartition(COMPACTED_TOPIC, partition, OFFSET_BEGINNING)])
+    consumer.assign([TopicPartition(topic, partition, OFFSET_BEGINNING)])
     while end_offset >= 0 and not is_complete and time.time() < start_time + SCAN_TIMEOUT_S:
         for message in consumer.consume(5000, 0.1):
             if not message.error():
@@ -118,19 +122,24 @@ def scan_partition(recorder, partition, overrides):
                 is_complete = is_complete or message.offset() + 1 >= end_offset
             elif message.error().code() == KafkaError._PARTITION_EOF:
                 is_complete = is_complete or message.offset() >= end_offset
+            elif message.error().code() == KafkaError._AUTO_OFFSET_RESET and topic == EXPIRING_TOPIC:
+                # The log start has passed the scan's position, which the checker verifies. The scan starts again.
+                recorder.record_event("log-start", partition, message.offset() + 1, RETENTION_S)
+                records = []
+                consumer.assign([TopicPartition(topic, partition, OFFSET_BEGINNING)])
             else:
                 recorder.record_event("read-error", partition, message.error().name(), message.error().str())
     recorder.record_event("scan", partition, start_time, is_complete, DELETE_RETENTION_S, records)
     consumer.close()
 
 
-def scan_compacted_topic(recorder, stop_event, rack_names):
+def scan_compacted_topic(recorder, topic, stop_event, rack_names):
     """Scans random partitions until stop_event, and then every partition from every rack."""
     rng = random.Random(recorder.name)
     timeouts = {"socket.timeout.ms": 3000, "fetch.wait.max.ms": 100}
     while not stop_event.wait(0.5):
         overrides = {**timeouts, "client.rack": rng.choice(rack_names)}
-        scan_partition(recorder, rng.randrange(COMPACTED_PARTITION_COUNT), overrides)
+        scan_partition(recorder, topic, rng.randrange(COMPACTED_PARTITION_COUNT), overrides)
     recorder.record_event("final-scans")
     for partition, rack_name in itertools.product(range(COMPACTED_PARTITION_COUNT), rack_names):
-        scan_partition(recorder, partition, {**timeouts, "client.rack": rack_name})
+        scan_partition(recorder, topic, partition, {**timeouts, "client.rack": rack_name})

@@ -9,6 +9,8 @@ import math
 import multiprocessing
 import os
 import random
+import shutil
+import subprocess
 import sys
 import threading
 import time
@@ -20,6 +22,7 @@ from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from fault_schedule import BROKER_IDS
 from record_admin import SHORT_TIMEOUTS
+from record_cleanup import COMPACTED_PARTITION_COUNT, COMPACTED_TOPIC, EXPIRING_TOPIC, TIMESTAMP_OFFSETS_S
 
 TOPIC = "librdkafka-history"
 PARTITIONS = range(48)
@@ -38,6 +41,7 @@ CONTINUOUS_RETRIES = {
     "batch.num.messages": 3,
 }
 DRAIN_TIMEOUT_S = 150
+CONSUMER_DEBUG = {"debug": "broker,cgrp,consumer,fetch,metadata,topic"}
 # With 3 records per batch, the client cannot catch up on the slow link between outages, whatever the broker. Without a
 # limit its backlog reaches the delivery timeout. See journal/librdkafka-backlog.md.
 CONTINUOUS_MAX_BACKLOG_COUNT = 2000
@@ -219,6 +223,7 @@ class Recorder:
                     "session.timeout.ms": 10000,
                     "heartbeat.interval.ms": 1000,
                     "max.poll.interval.ms": 60000,
+                    "debug": "broker,cgrp,consumer,topic",
                 },
             )
             consumer.subscribe([TOPIC], on_assign=record_assignment, on_revoke=lambda *_: positions.clear())
@@ -275,7 +280,7 @@ def start_recorder(options, name, method, *arguments):
             method(recorder, *arguments)
             recorder.record_event("done")
 
-    process = multiprocessing.get_context("fork").Process(target=run_method, daemon=True)
+    process = multiprocessing.get_context("fork").Process(target=run_method, name=name, daemon=True)
     process.start()
     return process
 
@@ -291,12 +296,20 @@ def join_processes(processes, deadline):
         process.join(max(0, deadline - time.time()))
 
 
+def save_stacks(output_directory):
+    """Saves the native stacks of the clients that have not finished."""
+    for process in multiprocessing.active_children() if shutil.which("gdb") else []:
+        with open(output_directory / f"{process.name}.stacks", "w") as stacks:
+            command = ["gdb", "--batch", "--pid", str(process.pid), "-ex", "thread apply all bt"]
+            subprocess.run(command, stdout=stacks, stderr=stacks, check=False)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bootstrap-server", required=True)
     parser.add_argument("--end-at", type=float, required=True, help="Unix time of the last send")
     parser.add_argument("--output", type=Path, required=True, help="new directory for the histories and client logs")
-    parser.add_argument("--compaction", action="store_true", help="also write and scan a compacted topic")
+    parser.add_argument("--compaction", action="store_true", help="also write and scan two compacted topics")
     options = parser.parse_args()
     options.output.mkdir(parents=True)
     start_recorder(options, "setup", create_topic).join()
@@ -321,20 +334,27 @@ def main():
     ]
     scanners = []
     if options.compaction:
-        producers.append(start_recorder(options, "compaction-writer", record_cleanup.write_compacted_records))
-        scanners = [
+        for name, topic in [("compaction", COMPACTED_TOPIC), ("expiry", EXPIRING_TOPIC)]:
+            producers.append(start_recorder(options, f"{name}-writer", record_cleanup.write_compacted_records, topic))
+            scanners += [
+                start_recorder(
+                    options,
+                    f"{name}-scanner-{index}",
+                    record_cleanup.scan_compacted_topic,
+                    topic,
+                    stop_event,
+                    RACK_NAMES[index::3],
+                )
+                for index in range(3)
+            ]
+        scanners.append(
             start_recorder(
-                options,
-                f"compaction-scanner-{index}",
-                record_cleanup.scan_compacted_topic,
-                stop_event,
-                RACK_NAMES[index::3],
+                options, "expiry-poller", record_cleanup.poll_log_starts, EXPIRING_TOPIC, COMPACTED_PARTITION_COUNT
             )
-            for index in range(3)
-        ]
+        )
     other_clients = [
-        start_recorder(options, "tail-default", Recorder.run_tail_consumer, stop_event, {}),
-        start_recorder(options, "tail-fast", Recorder.run_tail_consumer, stop_event, SHORT_TIMEOUTS),
+        start_recorder(options, "tail-default", Recorder.run_tail_consumer, stop_event, CONSUMER_DEBUG),
+        start_recorder(options, "tail-fast", Recorder.run_tail_consumer, stop_event, SHORT_TIMEOUTS | CONSUMER_DEBUG),
         *(
             start_recorder(
                 options,
@@ -345,13 +365,13 @@ def main():
                     **SHORT_TIMEOUTS,
                     "client.rack": rack_name,
                     "topic.metadata.refresh.interval.ms": 10000,
-                    "debug": "topic,consumer",
+                    **CONSUMER_DEBUG,
                 },
             )
             for rack_name in RACK_NAMES[:2]
         ),
         *(start_recorder(options, f"replay-{index}", Recorder.run_replay_consumer) for index in range(2)),
-        start_recorder(options, "retention-poller", record_cleanup.poll_log_starts),
+        start_recorder(options, "retention-poller", record_cleanup.poll_log_starts, "retention", len(TIMESTAMP_OFFSETS_S)),
         start_recorder(options, "member-stable", Recorder.run_group_member, stop_event, whole_run_s),
         start_recorder(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
         *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in range(4)),
@@ -369,6 +389,7 @@ def main():
     stop_event.set()
     join_processes(other_clients, time.time() + 30)
     join_processes(scanners, time.time() + DRAIN_TIMEOUT_S)
+    save_stacks(options.output)
 
 
 if __name__ == "__main__":

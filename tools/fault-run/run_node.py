@@ -20,6 +20,7 @@ from fault_schedule import (
     BROKER_IDS,
     CONTROLLER_IDS,
     DESTRUCTIVE_KINDS,
+    GRACE_PERIOD_S,
     build_clock_schedule,
     build_schedule,
 )
@@ -94,7 +95,11 @@ class Node:
         ]
         host = self.options.host
         if self.options.node_id in CONTROLLER_IDS:
-            lines += ["process.roles=controller", "listeners=CONTROLLER://0.0.0.0:9093"]
+            lines += [
+                "process.roles=controller",
+                "listeners=CONTROLLER://0.0.0.0:9093",
+                f"substitute.grace.period.ms={GRACE_PERIOD_S * 1000}",
+            ]
         else:
             lines += [
                 "process.roles=broker",
@@ -249,7 +254,7 @@ class Node:
             self.copy_disk()
         elif kind == "corrupt":
             self.corrupt_segments()
-        else:
+        if kind != "copy-disk":
             self.hold_fault("down", length_s)
         self.start_process()
 
