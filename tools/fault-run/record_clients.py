@@ -2,6 +2,7 @@
 """Records what librdkafka clients send and receive, as one JSON array per line. check_history.py checks the result."""
 
 import argparse
+import concurrent.futures
 import hashlib
 import itertools
 import json
@@ -9,13 +10,12 @@ import math
 import multiprocessing
 import os
 import random
-import shutil
-import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
 
+import client_deadlock
 import record_admin
 import record_cleanup
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
@@ -67,10 +67,25 @@ class Recorder:
         self.config = {"bootstrap.servers": options.bootstrap_server, "client.id": name}
         self.history = history
         self.lock = threading.Lock()
+        self.is_replaced = False
+        self.next_offsets = dict.fromkeys(PARTITIONS, 0)
 
     def record_event(self, kind, *fields):
         with self.lock:
+            if self.is_replaced:
+                return
             self.history.write(json.dumps([kind, round(time.time(), 4), *fields]) + "\n")
+            if kind == "read":
+                self.next_offsets[fields[1]] = fields[2] + 1
+
+    def create_successor(self):
+        """Returns a recorder that continues this one's history, to which this one no longer writes."""
+        self.record_event("client-deadlock")
+        with self.lock:
+            self.is_replaced = True
+        successor = Recorder(self.options, self.name, self.history)
+        successor.next_offsets = self.next_offsets
+        return successor
 
     def is_running(self):
         return time.time() < self.options.end_at
@@ -158,7 +173,7 @@ class Recorder:
 
     def run_tail_consumer(self, stop_event, overrides):
         consumer = self.create_consumer(self.name, overrides)
-        consumer.assign([TopicPartition(TOPIC, partition, 0) for partition in PARTITIONS])
+        consumer.assign([TopicPartition(TOPIC, *position) for position in self.next_offsets.items()])
         while not stop_event.is_set():
             self.consume_batch(consumer)
         consumer.close()
@@ -270,15 +285,46 @@ class Recorder:
         consumer.close()
 
 
+def run_restartable_consumer(recorder, method, *arguments):
+    """Calls method again with a new client after the known deadlock. Any other hang leaves the history unfinished."""
+
+    def start_method(current_recorder):
+        def run_method():
+            try:
+                future.set_result(method(current_recorder, *arguments))
+            except Exception as error:  # noqa: BLE001
+                future.set_exception(error)
+
+        future = concurrent.futures.Future()
+        threading.Thread(target=run_method, daemon=True).start()
+        return future
+
+    result, previous_counts, examined_thread_ids = start_method(recorder), {}, set()
+    while not concurrent.futures.wait([result], client_deadlock.MAIN_THREAD_TIMEOUT_S).done:
+        counts = client_deadlock.read_main_thread_switch_counts()
+        for thread_id in {thread_id for thread_id, _ in counts.items() & previous_counts.items()} - examined_thread_ids:
+            examined_thread_ids.add(thread_id)
+            stacks = client_deadlock.capture_stacks(os.getpid())
+            (recorder.options.output / f"{recorder.name}-{thread_id}.stacks").write_text(stacks)
+            if client_deadlock.is_known_deadlock(stacks, thread_id):
+                recorder = recorder.create_successor()
+                result = start_method(recorder)
+        previous_counts = counts
+    result.result()
+
+
+def start_consumer(options, name, method, *arguments):
+    return start_recorder(options, name, run_restartable_consumer, method, *arguments)
+
+
 def start_recorder(options, name, method, *arguments):
     def run_method():
         os.dup2(
             os.open(options.output / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644), sys.stderr.fileno()
         )
         with open(options.output / f"{name}.jsonl", "w", buffering=1) as history:
-            recorder = Recorder(options, name, history)
-            method(recorder, *arguments)
-            recorder.record_event("done")
+            method(Recorder(options, name, history), *arguments)
+            Recorder(options, name, history).record_event("done")
 
     process = multiprocessing.get_context("fork").Process(target=run_method, name=name, daemon=True)
     process.start()
@@ -298,10 +344,8 @@ def join_processes(processes, deadline):
 
 def save_stacks(output_directory):
     """Saves the native stacks of the clients that have not finished."""
-    for process in multiprocessing.active_children() if shutil.which("gdb") else []:
-        with open(output_directory / f"{process.name}.stacks", "w") as stacks:
-            command = ["gdb", "--batch", "--pid", str(process.pid), "-ex", "thread apply all bt"]
-            subprocess.run(command, stdout=stacks, stderr=stacks, check=False)
+    for process in multiprocessing.active_children():
+        (output_directory / f"{process.name}.stacks").write_text(client_deadlock.capture_stacks(process.pid))
 
 
 def main():
@@ -337,7 +381,7 @@ def main():
         for name, topic in [("compaction", COMPACTED_TOPIC), ("expiry", EXPIRING_TOPIC)]:
             producers.append(start_recorder(options, f"{name}-writer", record_cleanup.write_compacted_records, topic))
             scanners += [
-                start_recorder(
+                start_consumer(
                     options,
                     f"{name}-scanner-{index}",
                     record_cleanup.scan_compacted_topic,
@@ -353,10 +397,10 @@ def main():
             )
         )
     other_clients = [
-        start_recorder(options, "tail-default", Recorder.run_tail_consumer, stop_event, CONSUMER_DEBUG),
-        start_recorder(options, "tail-fast", Recorder.run_tail_consumer, stop_event, SHORT_TIMEOUTS | CONSUMER_DEBUG),
+        start_consumer(options, "tail-default", Recorder.run_tail_consumer, stop_event, CONSUMER_DEBUG),
+        start_consumer(options, "tail-fast", Recorder.run_tail_consumer, stop_event, SHORT_TIMEOUTS | CONSUMER_DEBUG),
         *(
-            start_recorder(
+            start_consumer(
                 options,
                 f"tail-{rack_name}",
                 Recorder.run_tail_consumer,
@@ -370,10 +414,12 @@ def main():
             )
             for rack_name in RACK_NAMES[:2]
         ),
-        *(start_recorder(options, f"replay-{index}", Recorder.run_replay_consumer) for index in range(2)),
-        start_recorder(options, "retention-poller", record_cleanup.poll_log_starts, "retention", len(TIMESTAMP_OFFSETS_S)),
-        start_recorder(options, "member-stable", Recorder.run_group_member, stop_event, whole_run_s),
-        start_recorder(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
+        *(start_consumer(options, f"replay-{index}", Recorder.run_replay_consumer) for index in range(2)),
+        start_recorder(
+            options, "retention-poller", record_cleanup.poll_log_starts, "retention", len(TIMESTAMP_OFFSETS_S)
+        ),
+        start_consumer(options, "member-stable", Recorder.run_group_member, stop_event, whole_run_s),
+        start_consumer(options, "member-restarting", Recorder.run_group_member, stop_event, 25),
         *(start_recorder(options, f"committer-{index}", Recorder.run_committer) for index in range(4)),
         *(start_recorder(options, f"churn-{index}", record_admin.run_topic_churn) for index in range(4)),
         *(start_recorder(options, f"deleter-{index}", record_admin.run_record_deletion) for index in range(4)),

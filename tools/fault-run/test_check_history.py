@@ -6,6 +6,7 @@ import unittest
 from pathlib import Path
 
 from check_history import HistoryChecker
+from client_deadlock import is_known_deadlock
 
 # (key, is_tombstone) by offset.
 COMPACTED_WRITES = [("a", False), ("a", False), ("b", False), ("b", True)]
@@ -160,3 +161,13 @@ class HistoryCheckerTest(unittest.TestCase):
     def test_detects_epoch_bump(self):
         producer_log = "All partitions drained, bumped epoch to PID{Id:50001,Epoch:1}"
         self.assertEqual(find_violations(build_histories(), producer_log=producer_log), {"PRODUCER_EPOCH_BUMP"})
+
+
+class ClientDeadlockTest(unittest.TestCase):
+    def test_requires_both_threads_of_the_lock_cycle(self):
+        main_thread = "\nThread 2 (LWP 12)\nrwlock_wrlock\nrd_kafka_toppar_handle_OffsetForLeaderEpoch"
+        broker_thread = "\nThread 3 (LWP 13)\nmtx_lock\nrd_kafka_toppar_undelegate\nrd_kafka_broker_fail"
+        self.assertTrue(is_known_deadlock(main_thread + broker_thread, 12))
+        self.assertFalse(is_known_deadlock(main_thread, 12))
+        self.assertFalse(is_known_deadlock(broker_thread, 12))
+        self.assertFalse(is_known_deadlock(f"{main_thread}{broker_thread}\nThread 4 (LWP 14)\nthrd_join", 14))
