@@ -93,6 +93,31 @@ final class ResourceUsageTest {
     }
 
     @Test
+    void pacedCheckpointsDoNotSlowTheWalOfAFastDisk() {
+        storage.config = storage.config.withMemoryBudget(8 << 20);
+        storage.startDirectory();
+        List.of(storage.walLoop, storage.backgroundLoop).forEach(loop -> loop.setLatencyNanos(1_000, 1_000));
+        List<PartitionLog> logs =
+                IntStream.range(0, 24).mapToObj(storage::createLog).toList();
+
+        long maxUnsyncedCount = 0;
+        for (int count = 0; count < 4_000; count++) {
+            PartitionLog log = logs.get(count % logs.size());
+            storage.appendBatch(log, 700);
+            log.advanceCommittedOffset(log.getEndOffset());
+            storage.scheduler.runForMs(count % 4 == 0 ? 1 : 0);
+            long unsyncedCount = logs.stream()
+                    .mapToLong(each -> each.getEndOffset() - each.getDurableOffset())
+                    .sum();
+            maxUnsyncedCount = Math.max(maxUnsyncedCount, count < 1_000 ? 0 : unsyncedCount);
+        }
+
+        assertThat(maxUnsyncedCount)
+                .as("batches that wait for the WAL, at 4 per ms")
+                .isLessThanOrEqualTo(12);
+    }
+
+    @Test
     void checkpointsSyncNoSegmentForTricklingLogs() {
         storage.config = storage.config.withMemoryBudget(4 << 20);
         storage.startDirectory();

@@ -34,7 +34,7 @@ public final class BackgroundQueue {
     public void submitPacedTask(IoTask task) {
         pacedTasks.add(task);
         if (pacedTaskCount.getAndIncrement() == 0 && !status.isStopped()) {
-            loop.submitTask(scheduler.getWriteDelayNanos(), this::runPacedTask);
+            loop.submitTask(scheduler.startPause(), this::runPacedTask);
         }
     }
 
@@ -61,7 +61,7 @@ public final class BackgroundQueue {
         if (tryRunTask(pacedTasks.element())) {
             pacedTasks.remove();
             if (pacedTaskCount.decrementAndGet() > 0) {
-                loop.submitTask(scheduler.getWriteDelayNanos(), this::runPacedTask);
+                loop.submitTask(scheduler.startPause(), this::runPacedTask);
             }
         } else if (!status.isStopped()) {
             loop.submitTask(retryDelayNanos, this::runPacedTask);

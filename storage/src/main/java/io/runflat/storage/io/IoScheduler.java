@@ -52,6 +52,8 @@ public final class IoScheduler {
     private long lastBackoffNanos;
     private double excessSlowNanos;
     private long writtenBytes;
+    private long pauseEndNanos;
+    private long totalPauseNanos;
     private double intervalFactorAtBackoff = 1;
     private double writePressure;
 
@@ -63,6 +65,7 @@ public final class IoScheduler {
         commitCounts = new RateMeter(nowNanos);
         walCosts = new RateMeter(nowNanos);
         writeBucket = new TokenBucket(MIN_WRITE_RATE, WRITE_BURST_BYTES, nowNanos);
+        pauseEndNanos = nowNanos;
         lastSlowCommitNanos = nowNanos;
         lastBackoffNanos = nowNanos - MIN_BACKOFF_INTERVAL_NANOS;
     }
@@ -129,7 +132,17 @@ public final class IoScheduler {
         writeBucket.consumeTokens(cost * (1 - writePressure), nowNanos);
     }
 
-    long getWriteDelayNanos() {
-        return writeBucket.getWaitNanos(clock.getMonotonicNanos());
+    /** A monotonic time that excludes the pauses of paced writes. */
+    public synchronized long getUnpacedNanos() {
+        return Math.max(clock.getMonotonicNanos(), pauseEndNanos) - totalPauseNanos;
+    }
+
+    /** Returns the length of the pause that must precede the next paced write. The previous pause has ended. */
+    synchronized long startPause() {
+        long nowNanos = clock.getMonotonicNanos();
+        long pauseNanos = writeBucket.getWaitNanos(nowNanos);
+        pauseEndNanos = nowNanos + pauseNanos;
+        totalPauseNanos += pauseNanos;
+        return pauseNanos;
     }
 }

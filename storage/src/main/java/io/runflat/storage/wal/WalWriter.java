@@ -69,7 +69,7 @@ public final class WalWriter {
         this.durableMetadataVersion = metadataVersion;
         this.requestedMetadataVersion = new AtomicLong(metadataVersion);
         this.rateLimit = new WalRateLimit(
-                context.clock(),
+                context.scheduler()::getUnpacedNanos,
                 (long) context.config().wal().maxFileCount()
                         * context.config().wal().fileBytes());
         this.builder = new FrameBuilder(context.config().wal().maxFrameBytes(), context.clock());

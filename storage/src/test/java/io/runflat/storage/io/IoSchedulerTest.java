@@ -30,11 +30,11 @@ final class IoSchedulerTest {
     @Test
     void pressureEndsThePacingOfWrites() {
         scheduler.recordWrite(MIB);
-        assertThat(scheduler.getWriteDelayNanos()).isPositive();
+        assertThat(scheduler.startPause()).isPositive();
 
         simulation.runForMs(1_000);
         scheduler.setWritePressure(1);
         scheduler.recordWrite(MIB);
-        assertThat(scheduler.getWriteDelayNanos()).isZero();
+        assertThat(scheduler.startPause()).isZero();
     }
 }
