@@ -118,3 +118,14 @@ anonymous memory was at most 1,879 MiB at minute 16, 2,129 at minute 32 and 2,14
 
 **The run without restarts failed once.** At second 927, the replicas were not all in sync 60 s after a pause of 4 s. Writes and reads continued, and the cluster
 later became healthy by itself. The generator injects no fault after that violation, so the last 45 minutes had only load and topic churn. A run of 660 s on 84b73c8 did not reproduce it.
+
+### The cause
+
+The first guess was the readmission delay, which restarts when a follower falls behind. Sampling `cluster status` showed something else.
+With only pauses and stalls, two of three runs failed within 10 minutes, and the 300 loaded partitions were long in sync. The only ones out of sync
+were the generator's probe topics, which it creates to time a controller fault. They have two replicas, so three brokers suffice for a
+substitute. The return delay doubled with each relapse, to 80 s at the fourth pause of one broker and then to 160 s. All that time a healthy
+replica stayed out of the ISR, and its partition had one complete copy.
+
+The delay now ends at twice its setting, 20 s. A degraded disk's own healthy period of up to 30 s comes before it, so a longer one would not fit in a minute.
+An earlier return costs little: the commit rule hides the replica's next stall, and a pause costs the lag timeout of 250 ms.

@@ -66,9 +66,9 @@ class SubstitutePolicyTest extends SubstituteFixture {
     }
 
     @Test
-    void returnDelayDoublesOnRelapse() {
+    void returnDelayDoublesOnRelapseUpToItsLimit() {
         startCluster(4);
-        for (long delayMs : List.of(RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 4 * RETURN_DELAY_MS)) {
+        for (long delayMs : List.of(RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 2 * RETURN_DELAY_MS)) {
             cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
             runForMs(300);
             changeIsr(List.of(1, 2, 4), List.of(4));

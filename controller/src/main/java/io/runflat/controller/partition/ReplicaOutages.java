@@ -19,6 +19,8 @@ final class ReplicaOutages {
 
     private static final int MAX_BACKOFF_FACTOR = 16;
 
+    /** Until its return, a healthy replica is out of sync and its partition has one complete copy less. */
+    private static final int MAX_RETURN_DELAY_FACTOR = 2;
     /** A new process is unlikely to have its predecessor's fault. */
     private static final int RESTART_DELAY_DIVISOR = 10;
 
@@ -52,7 +54,7 @@ final class ReplicaOutages {
 
         private long getReturnDelayMs() {
             long baseMs = config.returnDelayMs() / (currentEpoch == startEpoch ? 1 : RESTART_DELAY_DIVISOR);
-            return backoff.scalePeriodMs(baseMs);
+            return Math.min(backoff.scalePeriodMs(baseMs), MAX_RETURN_DELAY_FACTOR * config.returnDelayMs());
         }
 
         private void updateCondition(ReplicaCondition newCondition, long brokerEpoch) {
