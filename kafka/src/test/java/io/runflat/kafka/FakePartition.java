@@ -32,6 +32,8 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     PartitionError appendError = PartitionError.NONE;
     boolean autoCommit = true;
     String followerReadRack;
+    /** Null while it equals the log start. */
+    Long committedStartOffset;
 
     private final Shard shard;
     private final List<Runnable> acknowledgments = new ArrayList<>();
@@ -39,6 +41,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     FakePartition(PartitionId id, Shard shard) {
         super(id, TestBroker.BROKER_ID, shard.getLoop(), new ArrayList<>());
         this.shard = shard;
+    }
+
+    @Override
+    public long getCommittedLogStartOffset() {
+        return committedStartOffset != null ? committedStartOffset : startOffset;
     }
 
     /** Appends as another client would. */

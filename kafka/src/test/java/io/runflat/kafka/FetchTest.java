@@ -210,6 +210,20 @@ class FetchTest {
     }
 
     @Test
+    void reportsADeletionOnlyOnceItIsCommitted() {
+        addBatches(0, 10, 10, 10);
+        partition.startOffset = 2;
+        partition.committedStartOffset = 1L;
+
+        assertThat(getError(fetchOffset(0))).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        PartitionData undecided = fetchOffset(1);
+        assertThat(getError(undecided)).isEqualTo(Errors.NONE);
+        assertThat(undecided.logStartOffset()).isEqualTo(1);
+        assertThat(listOffsets(undecided)).isEmpty();
+        assertThat(listOffsets(fetchOffset(2))).containsExactly(2L);
+    }
+
+    @Test
     void withholdsTheHighWatermarkAndRangeErrorsUntilTheMarkerCommits() {
         addBatches(0, 10);
         partition.markerCommitted = false;

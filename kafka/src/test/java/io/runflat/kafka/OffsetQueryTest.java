@@ -75,6 +75,21 @@ class OffsetQueryTest {
     }
 
     @Test
+    void reportsADeletionOnlyOnceItIsCommitted() {
+        partition.addBatch(createBatch("none", 10, 10, 20, 30));
+        partition.startOffset = 2;
+        partition.committedStartOffset = -1L;
+        assertThat(listOffset(-2, 11).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
+
+        partition.committedStartOffset = 1L;
+        assertThat(listOffset(-2, 11).offset()).isEqualTo(1);
+        assertThat(listOffset(20, 11).errorCode()).isEqualTo(Errors.OFFSET_NOT_AVAILABLE.code());
+
+        broker.scheduler.scheduleMs(50, () -> partition.committedStartOffset = null);
+        assertThat(listOffset(20, 11).offset()).isEqualTo(2);
+    }
+
+    @Test
     void answersTheTieredStorageQueries() {
         assertThat(List.of(-4L, -5L, -6L))
                 .extracting(timestamp -> listOffset(timestamp, 11).offset())

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The local replica of a partition, as leader or follower. Owned by its shard's event loop. */
 public interface Partition {
     int ANY_EPOCH = -1;
+    long UNKNOWN_OFFSET = -1;
 
     PartitionId getId();
 
@@ -64,7 +65,17 @@ public interface Partition {
     /** Returns whether the replica was removed from this broker. A closed replica serves nothing. */
     boolean isClosed();
 
+    /** The first offset that this replica can read. */
     long getLogStartOffset();
+
+    /**
+     * The log start that a leader may show to clients, since no election lowers it. It trails {@link #getLogStartOffset} while a
+     * deletion is being replicated, and the listeners run when it rises. It is {@link #UNKNOWN_OFFSET} on a follower, and can be
+     * until the marker commits.
+     */
+    default long getCommittedLogStartOffset() {
+        return getLogStartOffset();
+    }
 
     /** On a follower, the part of the leader's high watermark that it has learned and received. */
     long getHighWatermark();
@@ -103,7 +114,7 @@ public interface Partition {
 
     /**
      * On the leader, raises the log start offset to {@code offset}, which is at most the high watermark. Completes once
-     * the new start offset is durable on every ISR member.
+     * the new start offset is committed and no other replica serves the records below it.
      */
     void advanceLogStartOffset(long offset, int timeoutMs, Consumer<PartitionError> callback);
 

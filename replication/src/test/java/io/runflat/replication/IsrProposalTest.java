@@ -143,7 +143,7 @@ class IsrProposalTest {
 
     private PartitionError deleteRecordsBelow(long offset) {
         CompletableFuture<PartitionError> result = new CompletableFuture<>();
-        leader.execute(() -> leader.getPartition().advanceLogStartOffset(offset, 1_000, result::complete));
+        leader.execute(() -> leader.getPartition().advanceLogStartOffset(offset, 2_000, result::complete));
         return cluster.scheduler.runUntilComplete(result);
     }
 

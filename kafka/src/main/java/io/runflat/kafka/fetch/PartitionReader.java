@@ -67,11 +67,16 @@ final class PartitionReader implements BatchSink {
         }
         // Before the marker commits, the high watermark may be too low, and clients would take it for the end.
         boolean markerCommitted = replica.isMarkerCommitted();
+        long startOffset = replica.getCommittedLogStartOffset();
         partition.setOffsets(
-                markerCommitted ? replica.getHighWatermark() : FetchSessionPartition.UNKNOWN_OFFSET,
-                replica.getLogStartOffset());
-        if (partition.getReadOffset() < replica.getLogStartOffset()) {
+                markerCommitted ? replica.getHighWatermark() : FetchSessionPartition.UNKNOWN_OFFSET, startOffset);
+        if (partition.getReadOffset() < Math.max(startOffset, 0)) {
             return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
+        }
+        if (partition.getReadOffset() < replica.getLogStartOffset()) {
+            // An election could still undo this deletion.
+            CodeProbes.recordHit("kafka.fetch_waits_for_log_start");
+            return Result.COMPLETE;
         }
         LogPosition divergence = findDivergence(partition, replica);
         if (divergence != null) {

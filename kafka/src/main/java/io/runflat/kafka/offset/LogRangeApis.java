@@ -145,7 +145,7 @@ public final class LogRangeApis implements ApiFamily {
         } else {
             leader.advanceLogStartOffset(startOffset, timeoutMs, error -> {
                 if (error == PartitionError.NONE) {
-                    call.completeWithResult(() -> result.setLowWatermark(leader.getLogStartOffset()));
+                    call.completeWithResult(() -> result.setLowWatermark(leader.getCommittedLogStartOffset()));
                 } else {
                     call.completeWithError(Partitions.convertError(error));
                 }

@@ -41,16 +41,14 @@ record OffsetLookup(
         if (timestamp >= 0) {
             findBatch(leader.getLogStartOffset(), markerCommitted);
         } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
-            long offset = leader.getLogStartOffset();
-            completeLookup(
-                    new RecordPosition(offset, -1, leader.getEpochHistory().findEpochOfOffset(offset)));
+            findEarliestOffset();
         } else if (timestamp == LATEST_TIERED_TIMESTAMP || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             completeLookup(NO_RECORD);
         } else if (timestamp != LATEST_TIMESTAMP && timestamp != MAX_TIMESTAMP) {
             call.completeWithError(Errors.UNSUPPORTED_VERSION);
         } else if (!markerCommitted || !leader.confirmLeadershipAfter(call.getStartNanos())) {
             // A lease does not delay an election, so a successor may have committed more.
-            waitForMarker();
+            retryLookup();
         } else if (timestamp == LATEST_TIMESTAMP) {
             completeLookup(new RecordPosition(
                     leader.getHighWatermark(), -1, leader.getInfo().leaderEpoch()));
@@ -59,15 +57,38 @@ record OffsetLookup(
         }
     }
 
+    private void findEarliestOffset() {
+        long offset = leader.getCommittedLogStartOffset();
+        if (offset == Partition.UNKNOWN_OFFSET) {
+            retryLookup();
+        } else {
+            int epoch = hasUncommittedDeletion() ? -1 : leader.getEpochHistory().findEpochOfOffset(offset);
+            completeLookup(new RecordPosition(offset, -1, epoch));
+        }
+    }
+
+    private boolean hasUncommittedDeletion() {
+        return leader.getCommittedLogStartOffset() < leader.getLogStartOffset();
+    }
+
+    /** A search has not seen the deleted records, which an election could restore until their deletion commits. */
+    private void completeSearch(RecordPosition record) {
+        if (hasUncommittedDeletion()) {
+            retryLookup();
+        } else {
+            completeLookup(record);
+        }
+    }
+
     /** Continues with the next batch if all matching records are below the log start offset. */
     private void findBatch(long fromOffset, boolean markerCommitted) {
         lookUpBatch(
                 callback -> leader.findBatchByTimestamp(timestamp, fromOffset, callback),
-                markerCommitted ? () -> completeLookup(NO_RECORD) : this::waitForMarker,
+                markerCommitted ? () -> completeSearch(NO_RECORD) : this::retryLookup,
                 (batch, startOffset) -> {
                     RecordPosition record = RecordPosition.findFirstRecord(batch, timestamp, startOffset);
                     return record != null
-                            ? () -> completeLookup(record)
+                            ? () -> completeSearch(record)
                             : () -> findBatch(RecordBatches.getEndOffset(batch, 0), markerCommitted);
                 });
     }
@@ -76,7 +97,7 @@ record OffsetLookup(
     private void findMaxBatch(long fromOffset, RecordPosition earlierBest) {
         lookUpBatch(
                 callback -> leader.findBatchWithMaxTimestamp(fromOffset, callback),
-                () -> completeLookup(earlierBest),
+                () -> completeSearch(earlierBest),
                 (batch, startOffset) -> {
                     RecordPosition record = RecordPosition.findMaxRecord(batch, startOffset);
                     boolean keepsEarlier = earlierBest.offset() >= startOffset;
@@ -85,7 +106,7 @@ record OffsetLookup(
                             ? previous
                             : record;
                     return record != null && record.timestamp() == RecordBatches.getMaxTimestamp(batch, 0)
-                            ? () -> completeLookup(best)
+                            ? () -> completeSearch(best)
                             : () -> findMaxBatch(RecordBatches.getEndOffset(batch, 0), best);
                 });
     }
@@ -146,7 +167,7 @@ record OffsetLookup(
         }
     }
 
-    private void waitForMarker() {
+    private void retryLookup() {
         call.retryOrFail(
                 version >= MIN_OFFSET_NOT_AVAILABLE_VERSION
                         ? Errors.OFFSET_NOT_AVAILABLE

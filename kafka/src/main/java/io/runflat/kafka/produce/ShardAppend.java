@@ -208,7 +208,7 @@ final class ShardAppend {
         @Override
         public void onAppendComplete(PartitionError error, long baseOffset) {
             if (partition != null && !partition.isClosed()) {
-                response.setLogStartOffset(partition.getLogStartOffset());
+                response.setLogStartOffset(partition.getCommittedLogStartOffset());
             }
             if (error == PartitionError.NONE) {
                 response.setBaseOffset(baseOffset);

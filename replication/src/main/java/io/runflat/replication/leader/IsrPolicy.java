@@ -22,20 +22,14 @@ final class IsrPolicy {
     private final ShardContext shard;
     private final ReplicaSet replicaSet;
     private final IsrProposer proposer;
+    private final LogStartTracker logStart;
 
-    /** Covers every deletion of records that may be acknowledged. Unlike the log start, retention does not move it. */
-    private long admissionStartOffset;
-
-    IsrPolicy(ReplicaState replica, ReplicaSet replicaSet, IsrProposer proposer) {
+    IsrPolicy(ReplicaState replica, ReplicaSet replicaSet, IsrProposer proposer, LogStartTracker logStart) {
         this.replica = replica;
         this.shard = replica.getShard();
         this.replicaSet = replicaSet;
         this.proposer = proposer;
-        this.admissionStartOffset = replica.getLog().getStartOffset();
-    }
-
-    void requireStartOffset(long offset) {
-        admissionStartOffset = Math.max(admissionStartOffset, offset);
+        this.logStart = logStart;
     }
 
     /** Returns whether enough ISR members are able to store a new write. */
@@ -139,7 +133,7 @@ final class IsrPolicy {
                 && follower.connectionKind != ConnectionKind.THROTTLED
                 && follower.reportedPartitionEpoch == replica.getInfo().partitionEpoch()
                 && follower.durableOffset >= follower.admissionOffset
-                && follower.durableStartOffset >= admissionStartOffset
+                && follower.durableStartOffset >= logStart.getReplicatedOffset()
                 && follower.receivedOffset >= replica.getLog().getCommittedOffset();
     }
 

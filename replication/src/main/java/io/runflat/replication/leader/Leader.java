@@ -38,7 +38,7 @@ public final class Leader implements OutboundStream.Listener {
     private final IsrPolicy isrPolicy;
     private final FollowerStreams streams;
     private final PendingAppends pendingAppends;
-    private final PendingLogStarts pendingLogStarts = new PendingLogStarts();
+    private final LogStartTracker logStart;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
 
@@ -58,7 +58,8 @@ public final class Leader implements OutboundStream.Listener {
         this.log = replica.getLog();
         this.epoch = replica.getInfo().leaderEpoch();
         this.proposer = new IsrProposer(replica, batcher);
-        this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer);
+        this.logStart = new LogStartTracker(replica, replicaSet);
+        this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
         this.startTimeMs = shard.getTimeMs();
@@ -163,8 +164,23 @@ public final class Leader implements OutboundStream.Listener {
             callback.accept(PartitionError.OFFSET_OUT_OF_RANGE);
             return;
         }
-        isrPolicy.requireStartOffset(offset);
-        pendingLogStarts.addRequest(offset, log.getEndOffset(), shard.getTimeMs() + timeoutMs, callback);
+        changeLogStart(offset, timeoutMs, callback);
+    }
+
+    /** See {@link io.runflat.replication.Partition#getCommittedLogStartOffset}. */
+    public long getCommittedLogStartOffset() {
+        trackLogStart();
+        return logStart.getCommittedOffset();
+    }
+
+    private void trackLogStart() {
+        if (logStart.hasUntrackedChange()) {
+            changeLogStart(log.getStartOffset(), 0, null);
+        }
+    }
+
+    private void changeLogStart(long offset, int timeoutMs, @Nullable Consumer<PartitionError> callback) {
+        logStart.addChange(offset, timeoutMs, callback);
         log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
         streams.scheduleSend(0);
         tickTask.activate();
@@ -173,7 +189,7 @@ public final class Leader implements OutboundStream.Listener {
     @Override
     public void onLogStartDurable(ReplicaProgress member, long startOffset) {
         member.durableStartOffset = Math.max(member.durableStartOffset, startOffset);
-        pendingLogStarts.completeDurable(replicaSet);
+        logStart.commitChanges();
         if (!member.isRequired()) {
             onFollowerReport(member);
         }
@@ -189,6 +205,7 @@ public final class Leader implements OutboundStream.Listener {
     }
 
     public void onReadReady() {
+        trackLogStart();
         streams.scheduleSend(0);
     }
 
@@ -217,6 +234,9 @@ public final class Leader implements OutboundStream.Listener {
     public void onPartitionEpochChanged() {
         PartitionInfo info = replica.getInfo();
         proposer.settleProposal();
+        if (replicaSet.hasRequiredReplicaOutside(info.isr())) {
+            logStart.recordStaleReplica();
+        }
         replicaSet.applyInfo(info, shard.getTimeMs()).forEach(streams::closeStream);
         if (info.handoverTarget() != handoverTarget) {
             handoverTarget = info.handoverTarget();
@@ -240,7 +260,7 @@ public final class Leader implements OutboundStream.Listener {
         proposer.settleProposal();
         replicaSet.getReplicas().forEach(streams::closeStream);
         pendingAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
-        pendingLogStarts.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        logStart.failRequests(PartitionError.NOT_LEADER_OR_FOLLOWER);
     }
 
     private void advanceHighWatermark() {
@@ -260,6 +280,7 @@ public final class Leader implements OutboundStream.Listener {
         // A log that a shutdown has closed keeps its committed offset, which may be below the marker.
         if (!markerCommitted && log.getCommittedOffset() >= highWatermark) {
             markerCommitted = true;
+            logStart.onMarkerCommitted();
             replica.notifyListeners();
         }
         if (isHigher) {
@@ -292,8 +313,7 @@ public final class Leader implements OutboundStream.Listener {
                             : PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
         pendingAppends.failExpired(nowMs);
-        pendingLogStarts.completeDurable(replicaSet);
-        pendingLogStarts.failExpired(nowMs);
+        logStart.commitChanges();
 
         PartitionInfo info = replica.getInfo();
         isrPolicy.proposeRemovals();
@@ -306,6 +326,6 @@ public final class Leader implements OutboundStream.Listener {
                 || completionPending
                 || isHandoverPending()
                 || !pendingAppends.isEmpty()
-                || !pendingLogStarts.isEmpty();
+                || logStart.hasPendingChanges();
     }
 }

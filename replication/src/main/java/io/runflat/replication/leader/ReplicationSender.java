@@ -30,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicationSender implements ConnectionListener, FollowerMessages.Handler {
     /** One turn of a stream in the rotation. */
     static final int MAX_CHUNK_BYTES = 256 * 1024;
+    /** The duration of a read lease from the ISR. */
+    static final long RECENT_RESPONSE_MS = 1_000;
 
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int MAX_MESSAGE_BYTES = 512 * 1024;
-    private static final long KEEP_ALIVE_INTERVAL_MS = 500;
-    private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * KEEP_ALIVE_INTERVAL_MS);
+    private static final long KEEP_ALIVE_INTERVAL_MS = RECENT_RESPONSE_MS / 2;
+    private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(RECENT_RESPONSE_MS);
     private static final long SILENCE_TIMEOUT_MS = 10_000;
     private static final long MAX_LAG_TIMEOUT_MS = 5_000;
     private static final int LAG_TIMEOUT_PER_DELAY = 8;

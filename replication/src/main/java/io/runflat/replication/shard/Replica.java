@@ -242,6 +242,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+    public long getCommittedLogStartOffset() {
+        return leader == null ? UNKNOWN_OFFSET : leader.getCommittedLogStartOffset();
+    }
+
+    @Override
     public long getHighWatermark() {
         return log.getCommittedOffset();
     }

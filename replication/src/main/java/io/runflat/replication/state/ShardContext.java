@@ -5,6 +5,7 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,10 @@ public final class ShardContext {
         leaseDurationNanos =
                 Math.max(leaseDurationNanos, expiryNanos - loop.getClock().getMonotonicNanos());
         leaseExpiryNanos = expiryNanos;
+    }
+
+    public long getLeaseDurationMs() {
+        return TimeUnit.NANOSECONDS.toMillis(leaseDurationNanos);
     }
 
     /** Reads the clock and not the ticker, because a pause of this process must end the lease. */

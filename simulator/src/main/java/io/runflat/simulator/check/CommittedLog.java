@@ -23,6 +23,7 @@ public final class CommittedLog {
     private long endOffset;
     private long permittedStartOffset;
     private long highestStartOffset;
+    private long acknowledgedStartOffset;
 
     /** Retention may delete the batches that were created up to {@code expirationTimeMs}. */
     CommittedLog(PartitionId partitionId, LongSupplier expirationTimeMs) {
@@ -64,6 +65,16 @@ public final class CommittedLog {
     }
 
     public void recordAcknowledgedStartOffset(int leaderEpoch, long offset) {
+        acknowledgedStartOffset = Math.max(acknowledgedStartOffset, offset);
+        recordCommittedStartOffset(leaderEpoch, offset);
+    }
+
+    /** No request that begins now may get a record below this offset. */
+    public long getAcknowledgedStartOffset() {
+        return acknowledgedStartOffset;
+    }
+
+    void recordCommittedStartOffset(int leaderEpoch, long offset) {
         startOffsetsByEpoch.merge(leaderEpoch, offset, Math::max);
     }
 

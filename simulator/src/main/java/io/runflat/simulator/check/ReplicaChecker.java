@@ -192,6 +192,7 @@ public final class ReplicaChecker {
                         leaderEpoch,
                         partition.getHighWatermark(),
                         committedOffset);
+                log.recordCommittedStartOffset(leaderEpoch, partition.getCommittedLogStartOffset());
                 long deletedOffset = log.getStartOffsetBeforeEpoch(leaderEpoch);
                 checkPromise(
                         partition.getLogStartOffset() >= deletedOffset,

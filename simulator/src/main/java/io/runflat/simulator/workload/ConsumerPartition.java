@@ -39,6 +39,7 @@ final class ConsumerPartition {
     private int lastFetchedEpoch = NO_EPOCH;
     private int preferredReplicaId = KafkaClient.NO_BROKER;
     private long committedOffsetAtFetch;
+    private long startOffsetAtFetch;
     private long minHighWatermark;
     private long retryTimeMs;
     private boolean outOfRange;
@@ -92,6 +93,7 @@ final class ConsumerPartition {
     FetchPartition startFetch(int brokerId, int maxBytes) {
         inFlight = true;
         committedOffsetAtFetch = getLog().getEndOffset();
+        startOffsetAtFetch = getLog().getAcknowledgedStartOffset();
         minHighWatermark = findMinHighWatermark(brokerId);
         finalFetch = consumer.isFinishing();
         return new FetchPartition()
@@ -164,6 +166,11 @@ final class ConsumerPartition {
                 ? Unpooled.wrappedBuffer(records.buffer())
                 : Unpooled.EMPTY_BUFFER;
         if (batches.isReadable()) {
+            checkPromise(
+                    offset >= startOffsetAtFetch,
+                    "P2: %s got records after the deletion up to offset %d was acknowledged",
+                    this,
+                    startOffsetAtFetch);
             long highWatermark = result.highWatermark() < 0 ? getLog().getEndOffset() : result.highWatermark();
             offset = consumer.history.checkFetchedBatches(partitionId, batches, offset, highWatermark);
             lastFetchedEpoch = getLog().getEpochBefore(offset);
