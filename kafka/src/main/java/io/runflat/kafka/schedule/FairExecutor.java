@@ -22,6 +22,9 @@ public final class FairExecutor {
     /** After this long, a loop polls its sockets and runs its other tasks. */
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+    /** The limit for a slice that compensates for a long turn of the loop. */
+    private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** After an idle period, tasks run without a pause for about this long. */
     private static final double BURST_NANOS = 5e6;
 
@@ -106,6 +109,8 @@ public final class FairExecutor {
         /** In nanoseconds. Null if the tasks may use all of the loop's time. */
         private final @Nullable TokenBucket busyTime;
 
+        private long queuedNanos;
+
         Runner(EventLoop loop) {
             this.loop = loop;
             this.busyTime = maxBusyPercent == 100
@@ -114,6 +119,7 @@ public final class FairExecutor {
         }
 
         void start() {
+            queuedNanos = clock.getMonotonicNanos();
             long pauseNanos = getPauseNanos();
             if (pauseNanos > 0) {
                 loop.scheduleNanos(pauseNanos, this);
@@ -125,6 +131,7 @@ public final class FairExecutor {
         @Override
         public void run() {
             long sliceStartNanos = clock.getMonotonicNanos();
+            long sliceNanos = chooseSliceNanos(sliceStartNanos - queuedNanos);
             long nowNanos = sliceStartNanos;
 
             while (true) {
@@ -135,7 +142,7 @@ public final class FairExecutor {
                         idleRunners.addFirst(this);
                         return;
                     }
-                    if (nowNanos - sliceStartNanos >= SLICE_NANOS) {
+                    if (nowNanos - sliceStartNanos >= sliceNanos) {
                         break;
                     }
                     flow = waitingFlows.remove();
@@ -146,8 +153,14 @@ public final class FairExecutor {
                 nowNanos = clock.getMonotonicNanos();
                 finishTask(flow, nowNanos - startNanos, nowNanos);
             }
+            queuedNanos = nowNanos;
             // Unlike execute, a timer runs only after the loop has polled its sockets.
             loop.scheduleNanos(getPauseNanos(), this);
+        }
+
+        /** Replication has no limit per turn of the loop, so with a fixed slice it would starve the clients of a busy broker. */
+        private long chooseSliceNanos(long waitNanos) {
+            return busyTime == null ? Math.clamp(waitNanos, SLICE_NANOS, MAX_SLICE_NANOS) : SLICE_NANOS;
         }
 
         private long getPauseNanos() {

@@ -93,6 +93,22 @@ class FairExecutorTest {
         assertThat(runCount.get()).isBetween(250, 260);
     }
 
+    @Test
+    void getsHalfOfALoopWhoseOtherTasksAreLong() {
+        AtomicInteger runCount = startBackloggedFlow(new FairExecutor(List.of(loop), 100, COST_NANOS), COST_NANOS);
+        loop.execute(new Runnable() {
+            @Override
+            public void run() {
+                loop.nowNanos += 8 * COST_NANOS;
+                loop.execute(this);
+            }
+        });
+
+        loop.runForMs(1_000);
+
+        assertThat(runCount.get()).isBetween(480, 510);
+    }
+
     private AtomicInteger startBackloggedFlow(FairExecutor executor, long costNanos) {
         Executor flow = executor.createFlow();
         AtomicInteger runCount = new AtomicInteger();
