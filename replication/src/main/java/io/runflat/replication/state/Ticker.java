@@ -8,7 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A shard's one timer for timeouts. It visits only the tasks that have work, so idle partitions cost nothing.
+ * A shard's one timer for timeouts. It visits only the tasks that have work, so idle partitions cost nothing. A large
+ * round of tasks is spread over several ticks, so thousands of busy partitions neither saturate the loop nor delay it.
  *
  * <p>Its time stands still while the event loop does not run. A leader therefore never counts its own pause or overload
  * as a follower's lag.
@@ -16,11 +17,15 @@ import org.slf4j.LoggerFactory;
 public final class Ticker {
     public static final int INTERVAL_MS = 20;
 
+    private static final int MIN_TASKS_PER_TICK = 128;
+    private static final int MAX_TICKS_PER_ROUND = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
 
     private final EventLoop loop;
     private List<Task> activeTasks = new ArrayList<>();
     private List<Task> runningTasks = new ArrayList<>();
+    private int nextTaskIndex;
     private long lastTickMs;
     private long timeMs;
 
@@ -32,7 +37,7 @@ public final class Ticker {
             this.action = action;
         }
 
-        /** Runs the action at every tick until it returns false. */
+        /** Runs the action in every round until it returns false. */
         public void activate() {
             if (!active) {
                 active = true;
@@ -63,15 +68,25 @@ public final class Ticker {
         timeMs += Math.min(nowMs - lastTickMs, 2 * INTERVAL_MS);
         lastTickMs = nowMs;
 
-        List<Task> tasks = activeTasks;
-        activeTasks = runningTasks;
-        runningTasks = tasks;
-        for (Task task : tasks) {
+        if (nextTaskIndex == runningTasks.size()) {
+            startRound();
+        }
+        int taskCount = Math.max(MIN_TASKS_PER_TICK, Math.ceilDiv(runningTasks.size(), MAX_TICKS_PER_ROUND));
+        int endIndex = Math.min(runningTasks.size(), nextTaskIndex + taskCount);
+        while (nextTaskIndex < endIndex) {
+            Task task = runningTasks.get(nextTaskIndex++);
             task.active = false;
             if (task.action.getAsBoolean()) {
                 task.activate();
             }
         }
-        tasks.clear();
+    }
+
+    private void startRound() {
+        List<Task> finishedTasks = runningTasks;
+        finishedTasks.clear();
+        runningTasks = activeTasks;
+        activeTasks = finishedTasks;
+        nextTaskIndex = 0;
     }
 }
