@@ -12,13 +12,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the mutations of one log into WAL entries, and their completions into the durable position. Each method is called
  * after the mutation. Owned by the shard's event loop.
+ *
+ * <p>It holds no reference to its entries: with thousands of logs, the garbage collector would scan each journal after each append.
  */
 final class LogJournal {
+    private static final long NO_ENTRY = -1;
+
+    /** No entry up to {@code version} may report a position above {@code position}. */
+    private record DurableLimit(long version, LogPosition position) {}
+
     private final LogState state;
     private final WalSubmitter submitter;
     private final ShardMemory memory;
@@ -27,9 +35,8 @@ final class LogJournal {
     /** The large batches that may be unflushed, in offset order. */
     private final Deque<BatchLocation> locations = new ArrayDeque<>(0);
 
-    private @Nullable PendingEntry oldestEntry;
-    private @Nullable PendingEntry newestEntry;
-    private boolean newestIsExtensible;
+    private List<DurableLimit> durableLimits = List.of();
+    private long extensibleEntrySequence = NO_ENTRY;
     private int durableEpoch;
     private long durableOffset;
 
@@ -52,8 +59,7 @@ final class LogJournal {
 
     /** Logs the last batch of {@code chunk}. Consecutive batches share an entry until it is handed to the writer. */
     void logBatch(TailChunk chunk, int length) {
-        PendingEntry entry = newestEntry;
-        if (entry != null && newestIsExtensible && entry.isOpen() && chunk.equals(entry.chunk)) {
+        if (submitter.findOpenEntry(extensibleEntrySequence) instanceof PendingEntry entry && chunk.equals(entry.chunk)) {
             entry.endOffset = state.tail.getEndOffset();
             submitter.extendEntry(entry, length);
             return;
@@ -82,7 +88,7 @@ final class LogJournal {
 
     /** Later batches get a new entry and version, as they must after a checkpoint has captured the current one. */
     void sealNewestEntry() {
-        newestIsExtensible = false;
+        extensibleEntrySequence = NO_ENTRY;
     }
 
     /** Lowers the durable position, and the position that each entry in flight will report, to {@code limit}. */
@@ -94,12 +100,8 @@ final class LogJournal {
             durableEpoch = limit.epoch();
             durableOffset = limit.offset();
         }
-        for (PendingEntry entry = oldestEntry; entry != null; entry = entry.next) {
-            if (limit.compareTo(new LogPosition(entry.endEpoch, entry.endOffset)) < 0) {
-                entry.endEpoch = limit.epoch();
-                entry.endOffset = limit.offset();
-            }
-        }
+        durableLimits = Stream.concat(durableLimits.stream(), Stream.of(new DurableLimit(state.version, limit)))
+                .toList();
     }
 
     private void submitBatch(TailChunk chunk, int length, @Nullable BatchLocation location) {
@@ -119,19 +121,12 @@ final class LogJournal {
     }
 
     private void submitEntry(PendingEntry entry) {
-        if (newestEntry == null) {
-            oldestEntry = entry;
-        } else {
-            newestEntry.next = entry;
-        }
-        newestEntry = entry;
-        newestIsExtensible = true;
-        submitter.submitEntry(entry);
+        extensibleEntrySequence = submitter.submitEntry(entry);
     }
 
     private final class PendingEntry extends WalEntry {
         private final @Nullable TailChunk chunk;
-        private @Nullable PendingEntry next;
+        private final long version = state.version;
         private int endEpoch = state.epochs.getEndEpoch();
         private long endOffset = state.tail.getEndOffset();
 
@@ -148,9 +143,8 @@ final class LogJournal {
 
         @Override
         protected void onDurable() {
-            oldestEntry = next;
-            if (next == null) {
-                newestEntry = null;
+            if (!durableLimits.isEmpty()) {
+                applyDurableLimits();
             }
             if (chunk != null) {
                 memory.unpinChunk(chunk);
@@ -159,6 +153,18 @@ final class LogJournal {
                 durableEpoch = endEpoch;
                 durableOffset = endOffset;
                 onDurableAdvanced.run();
+            }
+        }
+
+        private void applyDurableLimits() {
+            durableLimits = List.copyOf(durableLimits.stream()
+                    .filter(limit -> limit.version() >= version)
+                    .toList());
+            for (DurableLimit limit : durableLimits) {
+                if (limit.position().compareTo(new LogPosition(endEpoch, endOffset)) < 0) {
+                    endEpoch = limit.position().epoch();
+                    endOffset = limit.position().offset();
+                }
             }
         }
     }

@@ -231,6 +231,7 @@ public final class ShardLogStore implements LogStore {
         shard.updateTickTime();
         walBacklogBytes = submitter.getUnsyncedBytes();
         backlogBytes = Math.max(submitter.getUnsyncedBytes(), memory.getFlushableBytes());
+        memory.setLogCount(logs.size());
         memory.evictExcess();
         coldCache.expireWindows(shard.getTickTimeMs());
         delayProbe.setAppending(submitter.hasAppendedWithin(RECENT_APPEND_NANOS));

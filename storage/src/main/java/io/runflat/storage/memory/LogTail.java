@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * that ends above the flushed offset.
  */
 public final class LogTail {
-    private static final int MIN_CHUNKS_PER_FLUSH = 3;
     private final ShardMemory memory;
 
     /** Elements below {@code firstIndex} were evicted. */
@@ -29,7 +28,6 @@ public final class LogTail {
     private long committedPosition;
     private long endPosition;
     private long publishedUncommittedBytes;
-    private long lastFlushBytes;
 
     /** No offset at or above this one was skipped. */
     private long skipEndOffset;
@@ -86,13 +84,13 @@ public final class LogTail {
     }
 
     /**
-     * Chunks grow with the unflushed data, so their unused space stays a fraction of it at any append rate. They start at a
-     * fraction of the last flush, because thousands of logs that start from one batch per chunk fill the heap.
+     * A chunk's unused space is within the log's share of the budget, or a fraction of its unflushed data. Most chunks
+     * therefore have one size, which lets the allocator reuse them, and few objects survive a garbage collection.
      */
     private int chooseChunkBytes(int batchBytes) {
         StorageConfig.Memory config = memory.getBudget().getConfig();
-        long proportionalBytes = Long.highestOneBit(
-                Math.max((endPosition - flushedPosition) / 2, lastFlushBytes / MIN_CHUNKS_PER_FLUSH));
+        long shareBytes = endPosition == 0 ? 0 : memory.getUnusedBytesPerLog();
+        long proportionalBytes = Long.highestOneBit(Math.max((endPosition - flushedPosition) / 2, shareBytes));
         int chunkBytes = Math.clamp(proportionalBytes, config.minChunkBytes(), config.maxChunkBytes());
         return batchBytes > chunkBytes / 4 ? batchBytes : chunkBytes;
     }
@@ -164,8 +162,7 @@ public final class LogTail {
         if (offset == endOffset) {
             writableChunk = null;
         }
-        lastFlushBytes = position - flushedPosition;
-        memory.addFlushableBytes(-lastFlushBytes);
+        memory.addFlushableBytes(flushedPosition - position);
         flushedPosition = position;
         flushedOffset = findNextOffset(offset);
     }

@@ -4,17 +4,19 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 
 /** The tail chunks of one shard. Cached chunks are evicted oldest first. Owned by the shard's event loop. */
 public final class ShardMemory {
+    /** The unused space in the newest chunks of all logs is at most this fraction of the budget. */
+    private static final int BUDGET_PER_UNUSED_SPACE = 8;
+
     private final MemoryBudget budget;
     private final Set<ByteBuf> copiedBuffers = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final SequencedSet<TailChunk> pinnedChunks = new LinkedHashSet<>();
-    private final SequencedSet<TailChunk> cachedChunks = new LinkedHashSet<>();
+    private final ChunkList pinnedChunks = new ChunkList();
+    private final ChunkList cachedChunks = new ChunkList();
+    private long unusedBytesPerLog;
     private long cachedBytes;
     private long flushableBytes;
     private long uncommittedBytes;
@@ -26,6 +28,18 @@ public final class ShardMemory {
 
     public MemoryBudget getBudget() {
         return budget;
+    }
+
+    /** Until the first call, chunks start at the minimum size. */
+    public void setLogCount(int logCount) {
+        unusedBytesPerLog = budget.getConfig().budgetBytes()
+                / BUDGET_PER_UNUSED_SPACE
+                / budget.getShardCount()
+                / Math.max(1, logCount);
+    }
+
+    long getUnusedBytesPerLog() {
+        return unusedBytesPerLog;
     }
 
     /** The size of the committed batches that are not in segments. */
@@ -46,12 +60,12 @@ public final class ShardMemory {
     }
 
     public void unpinChunk(TailChunk chunk) {
-        if (--chunk.pinCount > 0 || !pinnedChunks.remove(chunk)) {
+        if (--chunk.pinCount > 0 || !pinnedChunks.removeChunk(chunk)) {
             return;
         }
         budget.addPinnedBytes(-chunk.chunk.getCapacityBytes());
         if (chunk.inTail) {
-            cachedChunks.add(chunk);
+            cachedChunks.addLast(chunk);
             cachedBytes += chunk.chunk.getCapacityBytes();
         } else {
             chunk.chunk.releaseBuffer();
@@ -76,35 +90,32 @@ public final class ShardMemory {
     }
 
     public void evictExcess() {
-        while (!cachedChunks.isEmpty() && cachedBytes > budget.getTailCacheBytesPerShard()) {
+        for (TailChunk oldest = cachedChunks.findFirst(); oldest != null && cachedBytes > budget.getTailCacheBytesPerShard(); oldest = cachedChunks.findFirst()) {
             CodeProbes.recordHit("storage.tail_eviction");
-            TailChunk oldest = cachedChunks.getFirst();
             oldest.tail.evictThrough(oldest);
         }
     }
 
     /** Requires that no I/O thread uses the chunks. Later calls to {@link #unpinChunk} have no effect. */
     public void releaseAllChunks() {
-        pinnedChunks.forEach(chunk -> chunk.chunk.releaseBuffer());
-        cachedChunks.forEach(chunk -> chunk.chunk.releaseBuffer());
+        pinnedChunks.drainChunks(chunk -> chunk.chunk.releaseBuffer());
+        cachedChunks.drainChunks(chunk -> chunk.chunk.releaseBuffer());
         copiedBuffers.forEach(ByteBuf::release);
         copiedBuffers.clear();
-        pinnedChunks.clear();
-        cachedChunks.clear();
     }
 
     TailChunk allocateChunk(LogTail tail, int capacityBytes, long baseOffset, long logicalPosition) {
         TailChunk chunk = new TailChunk(budget.allocateChunk(capacityBytes, baseOffset), tail, logicalPosition);
         budget.addPinnedBytes(chunk.chunk.getCapacityBytes());
         evictExcess();
-        pinnedChunks.add(chunk);
+        pinnedChunks.addLast(chunk);
         return chunk;
     }
 
     /** Releases a chunk that left its tail, now or when its last pin ends. */
     void discardChunk(TailChunk chunk) {
         chunk.inTail = false;
-        if (cachedChunks.remove(chunk)) {
+        if (cachedChunks.removeChunk(chunk)) {
             cachedBytes -= chunk.chunk.getCapacityBytes();
             chunk.chunk.releaseBuffer();
         }

@@ -1,5 +1,7 @@
 package io.runflat.storage.memory;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A chunk in a log's tail. It is pinned while part of it is not in a segment or an I/O operation refers to it. After that
  * it is cached, and it is never pinned again.
@@ -13,6 +15,16 @@ public final class TailChunk {
 
     int pinCount = 1;
     boolean inTail = true;
+
+    // Owned by ChunkList.
+    @Nullable
+    ChunkList list;
+
+    @Nullable
+    TailChunk previous;
+
+    @Nullable
+    TailChunk next;
 
     TailChunk(Chunk chunk, LogTail tail, long logicalPosition) {
         this.chunk = chunk;

@@ -14,8 +14,6 @@ public abstract class WalEntry {
 
     int payloadBytes;
 
-    /** Whether the shard has not yet handed the entry to the writer. */
-    boolean open = true;
 
     protected WalEntry(
             EntryHeader header,
@@ -30,9 +28,6 @@ public abstract class WalEntry {
         this.payloadBytes = payloadBytes;
     }
 
-    public final boolean isOpen() {
-        return open;
-    }
 
     /** Runs on the shard's loop, in submission order. */
     protected abstract void onDurable();

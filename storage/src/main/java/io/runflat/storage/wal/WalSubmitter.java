@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's side of the WAL: it hands over the entries of a loop turn together. Owned by the shard's event loop. */
 public final class WalSubmitter {
@@ -25,6 +26,7 @@ public final class WalSubmitter {
     private final Queue<HandOff> handOffs = new ConcurrentLinkedQueue<>();
 
     private List<WalEntry> openEntries = new ArrayList<>();
+    private long handedOffCount;
     private long openSinceNanos;
     private long lastAppendNanos;
     private long unsyncedBytes;
@@ -63,7 +65,8 @@ public final class WalSubmitter {
         return oldest == null ? 0 : Math.max(0, nowNanos - oldest.timeNanos);
     }
 
-    public void submitEntry(WalEntry entry) {
+    /** Returns the entry's sequence among those of this shard. */
+    public long submitEntry(WalEntry entry) {
         if (openEntries.isEmpty()) {
             openSinceNanos = loop.getClock().getMonotonicNanos();
             loop.execute(handOffTask);
@@ -73,6 +76,12 @@ public final class WalSubmitter {
         }
         openEntries.add(entry);
         unsyncedBytes += entry.payloadBytes;
+        return handedOffCount + openEntries.size() - 1;
+    }
+
+    /** Returns null if {@code sequence} is negative or its entry has been handed to the writer. */
+    public @Nullable WalEntry findOpenEntry(long sequence) {
+        return sequence < handedOffCount ? null : openEntries.get((int) (sequence - handedOffCount));
     }
 
     /** Adds the bytes that follow the payload of an open entry. */
@@ -116,10 +125,8 @@ public final class WalSubmitter {
         handOffs.add(new HandOff(loop.getClock().getMonotonicNanos(), openEntries.size()));
         List<WalEntry> entries = openEntries;
         openEntries = new ArrayList<>();
-        for (WalEntry entry : entries) {
-            entry.open = false;
-            entriesInFlight.add(entry);
-        }
+        handedOffCount += entries.size();
+        entriesInFlight.addAll(entries);
         writer.enqueueEntries(this, entries);
     }
 
