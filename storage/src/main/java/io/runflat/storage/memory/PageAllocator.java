@@ -32,24 +32,27 @@ public final class PageAllocator extends AbstractByteBufAllocator
     }
 
     private final long maxSpareBytes;
+    private final long retainedBytes;
     private final Int2ObjectHashMap<FreeBlocks> freeBlocksBySize = new Int2ObjectHashMap<>();
     private final AddressSpace addresses;
     private long liveBytes;
     private long spareBytes;
 
-    private PageAllocator(long maxSpareBytes, AddressSpace addresses) {
+    private PageAllocator(long maxSpareBytes, long retainedBytes, AddressSpace addresses) {
         super(true);
         this.addresses = addresses;
         this.maxSpareBytes = maxSpareBytes;
+        this.retainedBytes = retainedBytes;
     }
 
     /**
      * Returns Netty's pool, whose fragmentation has no bound, unless this is Linux with Netty's fast memory access. While the
-     * buffers first grow, {@code populator} faults in up to {@code maxPopulatedBytes} ahead of them.
+     * buffers first grow, {@code populator} faults in up to {@code retainedBytes} ahead of them. No page is returned while less
+     * than that is resident, because a second page fault would cost more than the rest of an append.
      */
-    public static ByteBufAllocator createAllocator(long maxSpareBytes, long maxPopulatedBytes, EventLoop populator) {
+    public static ByteBufAllocator createAllocator(long maxSpareBytes, long retainedBytes, EventLoop populator) {
         return System.getProperty("os.name").equals("Linux") && PlatformDependent.hasUnsafe()
-                ? new PageAllocator(maxSpareBytes, new AddressSpace(maxPopulatedBytes, populator))
+                ? new PageAllocator(maxSpareBytes, retainedBytes, new AddressSpace(retainedBytes, populator))
                 : PooledByteBufAllocator.DEFAULT;
     }
 
@@ -97,15 +100,20 @@ public final class PageAllocator extends AbstractByteBufAllocator
             spareBytes -= sizeBytes;
             return free.resident.removeLast();
         }
+        releaseExcess();
         return free.released.isEmpty() ? addresses.takeBlock(sizeBytes) : free.released.removeLast();
     }
 
-    /** Takes from the size with the most spare memory, so that the spare follows a change of the sizes in use. */
     private synchronized void freeBlock(ByteBuffer block) {
         liveBytes -= block.capacity();
         spareBytes += block.capacity();
         getFreeBlocks(block.capacity()).resident.add(block);
-        while (spareBytes > maxSpareBytes) {
+        releaseExcess();
+    }
+
+    /** Takes from the size with the most spare memory, so that the spare follows a change of the sizes in use. */
+    private void releaseExcess() {
+        while (spareBytes > Math.max(maxSpareBytes, retainedBytes - liveBytes)) {
             FreeBlocks largest = Collections.max(
                     freeBlocksBySize.values(), Comparator.comparingLong(PageAllocator::countResidentBytes));
             ByteBuffer oldest = largest.resident.removeFirst();

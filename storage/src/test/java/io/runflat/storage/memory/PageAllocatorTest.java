@@ -59,6 +59,29 @@ class PageAllocatorTest {
         assertThat((long) pageAddresses.size() * PAGE_BYTES).isGreaterThan(3L * LIVE_BYTES);
     }
 
+    @Test
+    void freedPagesStayResidentUntilAnotherSizeNeedsTheMemory() {
+        ByteBufAllocator retaining = PageAllocator.createAllocator(
+                SPARE_BYTES,
+                LIVE_BYTES,
+                new SimulationScheduler(1).createProcess("broker").createLoop("populator"));
+        Set<Long> pageAddresses = new HashSet<>();
+        for (int sizeBytes : new int[] {4 * PAGE_BYTES, 16 * PAGE_BYTES}) {
+            Queue<ByteBuf> buffers = new ArrayDeque<>();
+            while (buffers.size() < LIVE_BYTES / sizeBytes) {
+                ByteBuf buffer = retaining.buffer(sizeBytes, sizeBytes);
+                for (int index = 0; index < sizeBytes; index += PAGE_BYTES) {
+                    buffer.setLong(index, 1);
+                    pageAddresses.add(buffer.memoryAddress() + index);
+                }
+                buffers.add(buffer);
+            }
+            assertThat(countWrittenPages(pageAddresses) * PAGE_BYTES).isLessThanOrEqualTo(LIVE_BYTES + SPARE_BYTES);
+            buffers.forEach(ByteBuf::release);
+            assertThat(countWrittenPages(pageAddresses) * PAGE_BYTES).isEqualTo(LIVE_BYTES);
+        }
+    }
+
     /** A page that the kernel has taken back reads as zeros. */
     @SuppressWarnings("restricted")
     private static long countWrittenPages(Set<Long> pageAddresses) {
