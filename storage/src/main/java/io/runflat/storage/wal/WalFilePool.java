@@ -108,9 +108,17 @@ public final class WalFilePool {
 
     /** The spare files grow with the live ones, so an idle directory stays small and a busy one gets ahead. */
     synchronized boolean needsNewFile() {
-        int spareCount = Math.min(MIN_SPARE_FILE_COUNT, maxFileCount / 2) + countLiveRecycledFiles();
         boolean mayGrow = getFileCount() < normalFileCount || freeFiles.size() < MIN_SPARE_FILE_COUNT;
-        return mayGrow && getFileCount() < maxFileCount && freeFiles.size() < spareCount;
+        return mayGrow && getFileCount() < maxFileCount && freeFiles.size() < getSpareTargetCount();
+    }
+
+    /** Returns whether new files must come faster than they have. */
+    synchronized boolean isFarBelowSpareTarget() {
+        return freeFiles.size() < Math.max(MIN_SPARE_FILE_COUNT, getSpareTargetCount() - MIN_SPARE_FILE_COUNT);
+    }
+
+    private int getSpareTargetCount() {
+        return Math.min(MIN_SPARE_FILE_COUNT, maxFileCount / 2) + countLiveRecycledFiles();
     }
 
     synchronized boolean isRunningOut() {

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WalFilePreparer {
     /** 125 MB/s. When the writer is about to run out, a whole file is written at once, ahead of any flush. */
-    private static final long DELAY_NANOS_PER_BYTE = 8;
+    private static final long FAST_NANOS_PER_BYTE = 8;
+
+    /** 40 MB/s, which leaves most of a small volume's bandwidth to commits and flushes. */
+    private static final long SLOW_NANOS_PER_BYTE = 25;
 
     private final DirectoryContext context;
     private final WalFilePool pool;
@@ -59,7 +62,7 @@ public final class WalFilePreparer {
         try {
             writeZeros(position, length, position + length == fileBytes);
             if (position + length < fileBytes) {
-                long delayNanos = length * DELAY_NANOS_PER_BYTE;
+                long delayNanos = length * (pool.isFarBelowSpareTarget() ? FAST_NANOS_PER_BYTE : SLOW_NANOS_PER_BYTE);
                 context.background().submitTask(delayNanos, () -> continueFile(position + length));
                 return;
             }
