@@ -1,5 +1,6 @@
 package io.runflat.common;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** The only source of time for state machines. Thread-safe. */
@@ -19,6 +20,16 @@ public interface Clock {
         public long getThreadCpuNanos() {
             return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         }
+
+        @Override
+        public long getProcessCpuNanos() {
+            return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+        }
+
+        @Override
+        public int getCoreCount() {
+            return Runtime.getRuntime().availableProcessors();
+        }
     };
 
     /** Never decreases, has an arbitrary origin, and is the basis of every timeout. */
@@ -30,6 +41,16 @@ public interface Clock {
     /** The CPU time of the calling thread. It is constant where tasks take no time, as in a simulation. */
     default long getThreadCpuNanos() {
         return 0;
+    }
+
+    /** Like {@link #getThreadCpuNanos} for all threads of the process, with a resolution of 10 ms. */
+    default long getProcessCpuNanos() {
+        return 0;
+    }
+
+    /** The highest rate of {@link #getProcessCpuNanos}, relative to monotonic time. */
+    default int getCoreCount() {
+        return 1;
     }
 
     default long getMonotonicMs() {

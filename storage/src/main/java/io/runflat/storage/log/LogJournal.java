@@ -59,7 +59,8 @@ final class LogJournal {
 
     /** Logs the last batch of {@code chunk}. Consecutive batches share an entry until it is handed to the writer. */
     void logBatch(TailChunk chunk, int length) {
-        if (submitter.findOpenEntry(extensibleEntrySequence) instanceof PendingEntry entry && chunk.equals(entry.chunk)) {
+        if (submitter.findOpenEntry(extensibleEntrySequence) instanceof PendingEntry entry
+                && chunk.equals(entry.chunk)) {
             entry.endOffset = state.tail.getEndOffset();
             submitter.extendEntry(entry, length);
             return;

@@ -4,6 +4,8 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.StorageConfig;
+import io.runflat.storage.file.Blocks;
+import io.runflat.storage.file.CompressionBackoff;
 import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.memory.Chunk;
 import io.runflat.storage.memory.LogTail;
@@ -128,11 +130,19 @@ final class SegmentFlusher {
         runningBytes += sizeBytes;
         log.state.extents.startFlush(target);
         log.flushProgress.waitingSinceMs = FlushProgress.NOT_WAITING;
+        CompressionBackoff backoff = log.flushProgress.compressionBackoff;
+        boolean compresses = !shard.services.walWriter().isCompressionSuspended() && !backoff.skipAttempt();
         shard.services.context().background().submitPacedTask(() -> {
-            Segment written = shard.services.segmentWriter().appendRuns(target, runs, locations);
+            Segment written = shard.services.segmentWriter().appendRuns(target, runs, locations, compresses);
             shard.loop.execute(() -> {
                 shard.memory.unpinRuns(runs);
                 runningBytes -= sizeBytes;
+                // A small flush says little about the next one, and referenced batches are not sampled.
+                if (compresses
+                        && sizeBytes >= config.segments().relogLimitBytes()
+                        && written.sharedBytes() == target.sharedBytes()) {
+                    backoff.recordAttempt(written.endPosition() - Blocks.alignUp(target.endPosition()) < sizeBytes);
+                }
                 completeFlush(log, generation, target, written, takesAll);
             });
         });

@@ -90,7 +90,9 @@ public final class ShardMemory {
     }
 
     public void evictExcess() {
-        for (TailChunk oldest = cachedChunks.findFirst(); oldest != null && cachedBytes > budget.getTailCacheBytesPerShard(); oldest = cachedChunks.findFirst()) {
+        for (TailChunk oldest = cachedChunks.findFirst();
+                oldest != null && cachedBytes > budget.getTailCacheBytesPerShard();
+                oldest = cachedChunks.findFirst()) {
             CodeProbes.recordHit("storage.tail_eviction");
             oldest.tail.evictThrough(oldest);
         }

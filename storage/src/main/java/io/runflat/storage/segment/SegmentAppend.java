@@ -21,6 +21,7 @@ final class SegmentAppend {
     private final BlockBuilder pending;
     private final Segment segment;
     private final List<BatchLocation> locations;
+    private final boolean compresses;
     private final ByteBuf slots = Unpooled.buffer();
     private int nextLocationIndex;
     private long nextSlotPosition;
@@ -38,13 +39,15 @@ final class SegmentAppend {
             SharedFiles sharedFiles,
             BlockBuilder pending,
             Segment segment,
-            List<BatchLocation> locations) {
+            List<BatchLocation> locations,
+            boolean compresses) {
         this.context = context;
         this.sharedFiles = sharedFiles;
         this.pending = pending;
         pending.clearBatches();
         this.segment = segment;
         this.locations = locations;
+        this.compresses = compresses;
         this.nextSlotPosition = getFirstSlot() * segment.indexIntervalBytes();
         this.batchBytes = segment.batchBytes();
         this.maxTimestampMs = segment.maxTimestampMs();
@@ -78,7 +81,7 @@ final class SegmentAppend {
             if (reference != null || !pending.canAddBatch(buffer, index)) {
                 writePendingBatches(output);
             }
-            if (reference == null && pending.canAddBatch(buffer, index)) {
+            if (compresses && reference == null && pending.canAddBatch(buffer, index)) {
                 pending.addBatch(view, viewIndex, size);
             } else {
                 output.putBytes(

@@ -38,8 +38,10 @@ public final class SegmentWriter {
     }
 
     /** Returns the description of {@code segment} with {@code runs} appended, by reference where {@code locations} allow. */
-    public Segment appendRuns(Segment segment, List<BatchRun> runs, List<BatchLocation> locations) throws IOException {
-        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, locations);
+    public Segment appendRuns(Segment segment, List<BatchRun> runs, List<BatchLocation> locations, boolean compresses)
+            throws IOException {
+        SegmentAppend append =
+                new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, locations, compresses);
         files.recordUnsyncedWrite(segment);
         Segment written = writeAppend(segment, append, context.scheduler()::recordWrite, output -> {
             for (BatchRun run : runs) {
@@ -61,7 +63,8 @@ public final class SegmentWriter {
         if (length == 0) {
             return segment;
         }
-        SegmentAppend append = new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, List.of());
+        SegmentAppend append =
+                new SegmentAppend(context, files.getSharedFiles(), blockBuilder, segment, List.of(), true);
         return writeAppend(
                 segment, append, _ -> {}, output -> append.writeData(data, 0, data.nioBuffer(0, length), output));
     }

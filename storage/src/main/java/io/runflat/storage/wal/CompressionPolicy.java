@@ -1,77 +1,130 @@
 package io.runflat.storage.wal;
 
 import io.runflat.common.Clock;
+import io.runflat.common.RelapseBackoff;
+import io.runflat.storage.file.CompressionBackoff;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides which frames to compress. It skips data that did not compress, and bursts that the disk takes faster than the
- * compressor. Owned by the WAL loop.
+ * Decides when a directory compresses. It skips frames while data does not compress. It suspends the compression of frames and
+ * segments while the CPU, and not the disk, limits the write rate. Owned by the WAL loop, except where noted.
  */
 final class CompressionPolicy {
     private static final int MAX_SKIPPED_FRAMES = 31;
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int SUSPENDED_WINDOW_COUNT = 20;
+
+    /** A slow disk gets no uncompressed data for this long. A rate cap causes relapses, which lengthen the period. */
+    private static final long DISK_LIMIT_MS = 200;
+
+    private static final int MAX_DISK_LIMIT_FACTOR = 128;
+    private static final long RELAPSE_WINDOW_MS = 2_000;
+
+    /** The highest usage of the process's cores, and the highest share of the WAL thread's time for compression. */
+    private static final double MAX_CPU_USAGE = 0.9;
+
+    private static final double MAX_COMPRESSION_SHARE = 0.5;
+
+    /** A suspension costs disk space, so it must free at least this share of the cores. */
+    private static final double MIN_SAVED_USAGE = 0.1;
+
+    /** Above this share of the WAL thread's time in writes, the disk may be the limit. */
+    private static final double MAX_WRITE_SHARE = 0.75;
+
+    /** Data is compressed once in the WAL and once in a segment. */
+    private static final int PASS_COUNT = 2;
 
     private final Clock clock;
 
-    /** After each failure to compress, about twice as many frames are not even sampled. */
-    private int backoffFrameCount;
+    private final CompressionBackoff backoff = new CompressionBackoff(MAX_SKIPPED_FRAMES);
 
-    private int remainingBackoffFrameCount;
     private long windowStartNanos;
-    private long compressionNanos;
+    private long windowStartCpuNanos;
     private long writeNanos;
-    private long entryBytes;
-    private long suspensionEndNanos;
+    private long compressionCpuNanos;
+    private long compressedBytes;
+    private long skippedBytes;
 
-    /** The cost of compressing and writing in the window that began the suspension. */
-    private double compressedNanosPerByte;
+    /** From the last window that compressed a frame. */
+    private double cpuNanosPerByte;
+
+    private final RelapseBackoff diskBackoff = new RelapseBackoff(MAX_DISK_LIMIT_FACTOR, RELAPSE_WINDOW_MS);
+    private long diskLimitEndMs;
+    private volatile long suspensionEndNanos;
 
     CompressionPolicy(Clock clock) {
         this.clock = clock;
         this.windowStartNanos = clock.getMonotonicNanos();
+        this.windowStartCpuNanos = clock.getProcessCpuNanos();
+        this.diskLimitEndMs = clock.getMonotonicMs();
         this.suspensionEndNanos = windowStartNanos;
     }
 
+    /** Thread-safe. */
+    boolean isSuspended() {
+        return clock.getMonotonicNanos() - suspensionEndNanos < 0;
+    }
+
     /** Called once per frame that compression could shorten. */
-    boolean shouldCompress() {
-        if (remainingBackoffFrameCount > 0) {
-            remainingBackoffFrameCount--;
+    boolean shouldCompress(int entryBytes) {
+        if (backoff.skipAttempt()) {
             return false;
         }
-        return !isSuspended();
+        if (isSuspended()) {
+            skippedBytes += entryBytes;
+            return false;
+        }
+        return true;
     }
 
-    void recordCompression(boolean succeeded, long durationNanos) {
-        compressionNanos += durationNanos;
-        remainingBackoffFrameCount = succeeded ? 0 : backoffFrameCount;
-        backoffFrameCount = succeeded ? 0 : Math.min(2 * backoffFrameCount + 1, MAX_SKIPPED_FRAMES);
+    void recordCompression(boolean succeeded, int entryBytes, long cpuNanos) {
+        if (succeeded) {
+            compressedBytes += entryBytes;
+            compressionCpuNanos += cpuNanos;
+        }
+        backoff.recordAttempt(succeeded);
     }
 
-    /** {@code uncompressedBytes} is the size of the frame's entries. */
-    void recordWrite(int uncompressedBytes, long durationNanos) {
-        entryBytes += uncompressedBytes;
+    /** A wait for space in the WAL counts like a write. */
+    void recordWait(long durationNanos) {
+        writeNanos += durationNanos;
+    }
+
+    void recordWrite(long durationNanos) {
         writeNanos += durationNanos;
         long nowNanos = clock.getMonotonicNanos();
-        long elapsedNanos = nowNanos - windowStartNanos;
-        if (elapsedNanos < WINDOW_NANOS) {
-            return;
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            closeWindow(nowNanos);
         }
-        double nanosPerByte = (double) (compressionNanos + writeNanos) / Math.max(1, entryBytes);
-        if (compressionNanos > elapsedNanos / 2) {
-            compressedNanosPerByte = nanosPerByte;
-            suspensionEndNanos = nowNanos + SUSPENDED_WINDOW_COUNT * WINDOW_NANOS;
-        } else if (nanosPerByte > compressedNanosPerByte || writeNanos < elapsedNanos / 8) {
-            // The disk is the slower one, or the burst has ended.
-            suspensionEndNanos = nowNanos;
-        }
-        windowStartNanos = nowNanos;
-        compressionNanos = 0;
-        writeNanos = 0;
-        entryBytes = 0;
     }
 
-    private boolean isSuspended() {
-        return windowStartNanos - suspensionEndNanos < 0;
+    /** Estimates the window's load as if all of it had been compressed, so that a suspension does not end itself. */
+    private void closeWindow(long nowNanos) {
+        long elapsedNanos = nowNanos - windowStartNanos;
+        long processCpuNanos = clock.getProcessCpuNanos();
+        if (compressedBytes > 0) {
+            cpuNanosPerByte = (double) compressionCpuNanos / compressedBytes;
+        }
+        double passNanos = cpuNanosPerByte * (compressedBytes + skippedBytes);
+        double cpuNanos = processCpuNanos - windowStartCpuNanos + PASS_COUNT * cpuNanosPerByte * skippedBytes;
+        long capacityNanos = clock.getCoreCount() * elapsedNanos;
+        boolean saturatesCores =
+                cpuNanos > MAX_CPU_USAGE * capacityNanos && PASS_COUNT * passNanos > MIN_SAVED_USAGE * capacityNanos;
+        boolean saturatesThread = passNanos > MAX_COMPRESSION_SHARE * elapsedNanos;
+        double delayNanos = saturatesCores ? PASS_COUNT * passNanos : passNanos;
+        long nowMs = clock.getMonotonicMs();
+        if (writeNanos > Math.max(MAX_WRITE_SHARE * elapsedNanos, delayNanos)) {
+            diskBackoff.recordFailure(nowMs);
+            diskLimitEndMs = nowMs + diskBackoff.scalePeriodMs(DISK_LIMIT_MS);
+            diskBackoff.recordRecovery(diskLimitEndMs);
+        }
+        boolean suspends = (saturatesCores || saturatesThread) && nowMs >= diskLimitEndMs;
+        // The suspension outlasts the next window, and expires if the WAL becomes idle.
+        suspensionEndNanos = suspends ? nowNanos + 2 * WINDOW_NANOS : nowNanos;
+        windowStartNanos = nowNanos;
+        windowStartCpuNanos = processCpuNanos;
+        writeNanos = 0;
+        compressionCpuNanos = 0;
+        compressedBytes = 0;
+        skippedBytes = 0;
     }
 }

@@ -37,9 +37,9 @@ final class FrameBuilder {
     private boolean containsMutation;
     private boolean full;
 
-    FrameBuilder(int maxFrameBytes, Clock clock) {
+    FrameBuilder(int maxFrameBytes, Clock clock, CompressionPolicy compression) {
         this.clock = clock;
-        compression = new CompressionPolicy(clock);
+        this.compression = compression;
         frame = Blocks.allocateBuffer(maxFrameBytes);
         compressedFrame = Blocks.allocateBuffer(maxFrameBytes);
     }
@@ -120,15 +120,15 @@ final class FrameBuilder {
         int entryBytes = getEntryBytes();
         int startIndex = FrameHeader.SIZE + Integer.BYTES;
         long maxBytes = Blocks.alignUp(frame.position()) - FileSystem.BLOCK_SIZE - startIndex;
-        if (maxBytes <= 0 || !compression.shouldCompress()) {
+        if (maxBytes <= 0 || !compression.shouldCompress(entryBytes)) {
             return false;
         }
         maxBytes = Math.min(maxBytes, (long) entryBytes * entryBytes / (entryBytes + largeBatchBytes));
-        long startNanos = clock.getMonotonicNanos();
+        long startCpuNanos = clock.getThreadCpuNanos();
         int sizeBytes = BlockCompressor.compressBlock(
                 frame.slice(FrameHeader.SIZE, entryBytes), compressedFrame.slice(startIndex, (int) maxBytes));
         compression.recordCompression(
-                sizeBytes != BlockCompressor.NOT_COMPRESSED, clock.getMonotonicNanos() - startNanos);
+                sizeBytes != BlockCompressor.NOT_COMPRESSED, entryBytes, clock.getThreadCpuNanos() - startCpuNanos);
         if (sizeBytes == BlockCompressor.NOT_COMPRESSED) {
             return false;
         }
@@ -149,10 +149,6 @@ final class FrameBuilder {
         for (LargeBatch batch : largeBatches) {
             batch.location().publishLocation(cursor.file().index(), cursor.position() + batch.frameIndex());
         }
-    }
-
-    void recordWriteLatency(long latencyNanos) {
-        compression.recordWrite(getEntryBytes(), latencyNanos);
     }
 
     /** The entries that ended in the last frame, until they are reported. */

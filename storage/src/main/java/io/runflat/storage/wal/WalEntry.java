@@ -14,7 +14,6 @@ public abstract class WalEntry {
 
     int payloadBytes;
 
-
     protected WalEntry(
             EntryHeader header,
             ByteBuffer payload,
@@ -27,7 +26,6 @@ public abstract class WalEntry {
         this.payloadIndex = payloadIndex;
         this.payloadBytes = payloadBytes;
     }
-
 
     /** Runs on the shard's loop, in submission order. */
     protected abstract void onDurable();

@@ -37,6 +37,7 @@ public final class WalWriter {
     private final EventLoop loop;
     private final WalFilePool files;
     private final long salt;
+    private final CompressionPolicy compression;
     private final FrameBuilder builder;
     private final Runnable commitTask = this::commitFrame;
     private final AtomicLong requestedMetadataVersion;
@@ -72,11 +73,17 @@ public final class WalWriter {
                 context.scheduler()::getUnpacedNanos,
                 (long) context.config().wal().maxFileCount()
                         * context.config().wal().fileBytes());
-        this.builder = new FrameBuilder(context.config().wal().maxFrameBytes(), context.clock());
+        this.compression = new CompressionPolicy(context.clock());
+        this.builder = new FrameBuilder(context.config().wal().maxFrameBytes(), context.clock(), compression);
     }
 
     public WalRateLimit getRateLimit() {
         return rateLimit;
+    }
+
+    /** Returns whether the CPU limits the write rate, so that flushes should store their batches uncompressed. */
+    public boolean isCompressionSuspended() {
+        return compression.isSuspended();
     }
 
     public void startWriting() {
@@ -168,7 +175,8 @@ public final class WalWriter {
     private @Nullable FileHandle openFileWithSpace() throws IOException {
         if (cursor.isAtEndOfFile()) {
             closeFile();
-            WalFile next = files.takeFile(prefersSharedFile(), this::startWriting);
+            long requestNanos = context.clock().getMonotonicNanos();
+            WalFile next = files.takeFile(prefersSharedFile(), () -> loop.execute(() -> resumeAfterWait(requestNanos)));
             if (next == null) {
                 CodeProbes.recordHit("storage.wal_without_free_file");
                 return null;
@@ -181,6 +189,11 @@ public final class WalWriter {
                     .openFile(context.path().resolve(cursor.file().getRelativePath()), OpenMode.DIRECT_SYNC_WRITE);
         }
         return openFile;
+    }
+
+    private void resumeAfterWait(long startNanos) {
+        compression.recordWait(context.clock().getMonotonicNanos() - startNanos);
+        commitFrame();
     }
 
     /** A full disk has space only in the pre-written files. */
@@ -221,7 +234,7 @@ public final class WalWriter {
             return;
         }
         long latencyNanos = context.clock().getMonotonicNanos() - startNanos;
-        builder.recordWriteLatency(latencyNanos);
+        compression.recordWrite(latencyNanos);
         long intervalNanos = context.scheduler().recordCommit(frame.capacity(), latencyNanos);
         if (cursor.file().shared()) {
             builder.publishLocations(cursor);
@@ -237,6 +250,7 @@ public final class WalWriter {
         long limitedNanos = limitedFrameBytes == 0
                 ? 0
                 : TimeUnit.MILLISECONDS.toNanos(LIMITED_INTERVAL_MS) * frame.capacity() / limitedFrameBytes;
+        compression.recordWait(Math.max(0, limitedNanos - latencyNanos));
         long delayNanos = Math.max(builder.isFull() ? 0 : intervalNanos, limitedNanos) - latencyNanos;
         if (delayNanos > 0) {
             loop.scheduleNanos(delayNanos, commitTask);
