@@ -4,33 +4,38 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.bench.operations.ExternalClient;
-import io.runflat.local.Tasks;
 import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterLayout;
+import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
+import io.runflat.local.cluster.Ports;
+import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,37 +44,69 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All clients produce and consume at the same time while each broker in turn is killed, so that each loses the leader of
+ * All clients produce and consume at the same time while each broker in turn is killed and then cut off from the controller, so that each loses the leader of
  * every partition and its group coordinator. The tests then check one client's records each.
  */
 @Timeout(300)
 class ClientFailoverIT {
-    private static final int PARTITION_COUNT = 3;
-
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
 
     private static final Map<String, ClientRun> runsByTopic = new LinkedHashMap<>();
+    private static final Map<Integer, TcpProxy> controllerProxies = new HashMap<>();
     private static LocalCluster cluster;
     private static JavaClients clients;
     private static Admin admin;
+    private static OperatorCommands operator;
 
     @BeforeAll
     @Timeout(600)
-    static void killEachBrokerUnderLoad() throws Exception {
-        cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 1)
-                .setProperty(Node::isBroker, "offsets.topic.num.partitions", "3"));
+    static void failEachBrokerUnderLoad() throws Exception {
+        cluster = startCluster();
         clients = new JavaClients(cluster.getBootstrapServers());
         admin = clients.createAdmin();
         startClients(cluster.getBootstrapServers());
         waitForProgress("before the first kill");
         for (int brokerId : cluster.getBrokerIds()) {
-            new OperatorCommands(directory, cluster).waitUntilHealthy();
+            operator.waitUntilHealthy();
             cluster.killNode(brokerId);
             waitForProgress("while broker " + brokerId + " is down");
             cluster.startNode(brokerId);
         }
-        runsByTopic.values().forEach(run -> run.isInputFinished = true);
+        for (int brokerId : cluster.getBrokerIds().reversed()) {
+            controllerProxies.values().forEach(proxy -> proxy.setBlocked(false));
+            isolateBroker(brokerId);
+            waitForProgress("while broker " + brokerId + " is isolated");
+        }
+        runsByTopic.values().forEach(ClientRun::finishInput);
+    }
+
+    /** The controller announces an unused port as its address, so that a broker reaches it only through its proxy. */
+    private static LocalCluster startCluster() throws IOException {
+        int unusedPort = Ports.reservePorts(8);
+        Node controller = new ClusterLayout(directory, "unused", 3, 1, unusedPort + 1)
+                .listNodes().stream()
+                        .filter(node -> !node.isBroker())
+                        .findFirst()
+                        .orElseThrow();
+        String voterPrefix = controller.id() + "@" + Node.HOST + ":";
+        ClusterOptions options = TestCluster.createOptions(directory, 3, 1)
+                .setBasePort(unusedPort + 1)
+                .setProperty(Node::isBroker, "offsets.topic.num.partitions", "3")
+                .setProperty(node -> !node.isBroker(), "controller.quorum.voters", voterPrefix + unusedPort);
+        for (int brokerId : List.of(1, 2, 3)) {
+            TcpProxy proxy = new TcpProxy(controller.port());
+            controllerProxies.put(brokerId, proxy);
+            options.setProperty(
+                    node -> node.id() == brokerId, "controller.quorum.voters", voterPrefix + proxy.getPort());
+        }
+        options.setProperty("cluster.id", "failover");
+        operator = new OperatorCommands(
+                directory,
+                Files.writeString(
+                        directory.resolve("operator.properties"),
+                        "cluster.id=failover\ncontroller.quorum.voters=" + voterPrefix + controller.port()));
+        return LocalCluster.startCluster(options);
     }
 
     @AfterAll
@@ -78,6 +115,10 @@ class ClientFailoverIT {
         try (LocalCluster started = cluster;
                 Admin _ = admin) {
             TestCluster.assertNoNodeHasCrashed(started);
+        } finally {
+            for (TcpProxy proxy : controllerProxies.values()) {
+                proxy.close();
+            }
         }
     }
 
@@ -92,6 +133,73 @@ class ClientFailoverIT {
     void externalClientCrossesFailovers(ExternalClient client) throws IOException {
         InstalledClients.requireClient(client);
         runsByTopic.get(client.name()).checkRecords();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void newExternalClientBootstrapsPastAnIsolatedBroker(ExternalClient client) throws Exception {
+        InstalledClients.requireClient(client);
+        String topic = "bootstrap-" + client.name();
+        String servers = getBootstrapServersWithIsolatedBroker();
+        clients.createTopic(new NewTopic(topic, 1, (short) 2));
+        try (ExternalCommand producer = ExternalCommand.startWithInput(
+                directory, client.buildProducerCommand(directory, servers, topic, "gzip"))) {
+            try (OutputStream input = producer.getInput()) {
+                input.write("1 value\n".getBytes(US_ASCII));
+            }
+            producer.expectExitCode(0);
+        }
+        assertThat(ExternalCommand.runCommand(directory, client.buildConsumerCommand(directory, servers, topic, 1)))
+                .isEqualTo("0 0 1 value\n");
+    }
+
+    @Test
+    void newJavaClientBootstrapsPastAnIsolatedBroker() throws Exception {
+        for (int attempt = 0; attempt < 10; attempt++) {
+            try (Admin newAdmin = new JavaClients(getBootstrapServersWithIsolatedBroker()).createAdmin()) {
+                assertThat(newAdmin.listTopics().names().get()).contains("java-4.4");
+            }
+        }
+    }
+
+    @Test
+    void newSaramaClientBootstrapsPastAnIsolatedBroker() throws Exception {
+        SaramaClient.requireInstalled();
+        clients.createTopic(new NewTopic("sarama", 1, (short) 2));
+        // Sarama shuffles its addresses, so the repetition makes it start with the isolated broker almost always.
+        String servers = (cluster.getNode(1).getAddress() + ",").repeat(20) + getBootstrapServersWithIsolatedBroker();
+
+        assertThat(SaramaClient.produceAndConsume(directory, servers, "sarama", 3))
+                .containsExactly("0", "1", "2");
+    }
+
+    private static void isolateBroker(int brokerId) throws Exception {
+        operator.waitUntilHealthy();
+        controllerProxies.get(brokerId).setBlocked(true);
+        Node broker = cluster.getNode(brokerId);
+        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> refusesJavaClient(broker)))
+                .as("broker %d refuses ApiVersions", brokerId)
+                .isTrue();
+    }
+
+    private static boolean refusesJavaClient(Node broker) {
+        var request = new ApiVersionsRequest.Builder().build((short) 3);
+        ByteBuffer frame = request.serializeWithHeader(new RequestHeader(ApiKeys.API_VERSIONS, (short) 3, "probe", 0));
+        try (Socket socket = new Socket(Node.HOST, broker.port())) {
+            DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+            output.writeInt(frame.remaining());
+            output.write(Utils.toArray(frame));
+            return socket.getInputStream().read() < 0;
+        } catch (SocketException _) {
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the addresses of broker 1, which stays isolated, and of broker 2. */
+    private static String getBootstrapServersWithIsolatedBroker() {
+        return cluster.getNode(1).getAddress() + "," + cluster.getNode(2).getAddress();
     }
 
     private static void startClients(String servers) throws Exception {
@@ -110,6 +218,9 @@ class ClientFailoverIT {
                 runsByTopic.put(
                         topic,
                         new ClientRun(
+                                directory,
+                                clients,
+                                admin,
                                 topic,
                                 client.buildProducerCommand(directory, servers, topic, "gzip"),
                                 client.buildConsumerCommand(directory, servers, topic, Integer.MAX_VALUE)));
@@ -123,134 +234,17 @@ class ClientFailoverIT {
         runsByTopic.put(
                 topic,
                 new ClientRun(
-                        topic, List.of(java, "produce", servers, topic), List.of(java, "consume", servers, topic)));
+                        directory,
+                        clients,
+                        admin,
+                        topic,
+                        List.of(java, "produce", servers, topic),
+                        List.of(java, "consume", servers, topic)));
     }
 
-    /** Waits until each group has committed, on every partition, a record that was produced after this call. */
     private static void waitForProgress(String phase) {
-        List<ClientRun> runs = runsByTopic.values().stream()
-                .filter(run -> run.failedPhase == null)
-                .toList();
-        List<Map<TopicPartition, Long>> endOffsets =
-                runs.stream().map(ClientRun::fetchEndOffsets).toList();
-        for (int index = 0; index < runs.size(); index++) {
-            if (!runs.get(index).waitUntilCommitted(endOffsets.get(index), 1)) {
-                runs.get(index).failedPhase = phase;
-            }
-        }
-    }
-
-    private static <T> T waitForResult(Future<T> future) {
-        return Tasks.waitForResult(future, JavaClients.TIMEOUT, "An admin request");
-    }
-
-    /** One client's producer and consumer. The topic and the group have the same name. */
-    private static final class ClientRun implements AutoCloseable {
-        private static final Duration INPUT_INTERVAL = Duration.ofMillis(5);
-
-        private final String topic;
-        private final List<TopicPartition> partitions;
-        private final ExternalCommand producer;
-        private final ExternalCommand consumer;
-        private final List<String> inputLines = new ArrayList<>();
-        private final Future<?> inputTask;
-        private volatile boolean isInputFinished;
-        private String failedPhase;
-
-        ClientRun(String topic, List<?> producerCommand, List<?> consumerCommand) throws Exception {
-            this.topic = topic;
-            partitions = IntStream.range(0, PARTITION_COUNT)
-                    .mapToObj(index -> new TopicPartition(topic, index))
-                    .toList();
-            clients.createTopic(new NewTopic(topic, PARTITION_COUNT, (short) 3));
-            producer = ExternalCommand.startWithInput(directory, producerCommand);
-            consumer = new ExternalCommand(directory, consumerCommand);
-            inputTask = Tasks.startTask(topic + "-input", this::writeInput);
-        }
-
-        void checkRecords() throws IOException {
-            assertThat(failedPhase)
-                    .as("the phase without progress%n%s%s", producer.readErrors(), consumer.readErrors())
-                    .isNull();
-            producer.expectExitCode(0);
-            Tasks.joinTask(inputTask);
-            Map<TopicPartition, Long> endOffsets = fetchEndOffsets();
-            assertThat(waitUntilCommitted(endOffsets, 0))
-                    .as("the group has committed the end offsets")
-                    .isTrue();
-            List<String> consumedLines = consumer.requestStop()
-                    .expectExitCode(0)
-                    .readOutput()
-                    .lines()
-                    .toList();
-
-            List<ConsumerRecord<String, String>> log = clients.readTopic(topic);
-            assertThat(log.stream()
-                            .map(record -> record.key() + " " + record.value())
-                            .sorted())
-                    .as("each input line is stored once")
-                    .containsExactlyElementsOf(inputLines.stream().sorted().toList());
-            for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-                checkPartition(partition, log, consumedLines);
-            }
-        }
-
-        private static void checkPartition(
-                int partition, List<ConsumerRecord<String, String>> log, List<String> consumedLines) {
-            var records = log.stream()
-                    .filter(record -> record.partition() == partition)
-                    .toList();
-            assertThat(records.stream().map(record -> Integer.valueOf(record.key())))
-                    .as("keys of partition %d", partition)
-                    .isSorted();
-            // A consumer that rejoins its group reads again from the committed offset.
-            assertThat(consumedLines.stream()
-                            .filter(line -> line.startsWith(partition + " "))
-                            .distinct())
-                    .as("first deliveries of partition %d", partition)
-                    .containsExactlyElementsOf(records.stream()
-                            .map(record ->
-                                    partition + " " + record.offset() + " " + record.key() + " " + record.value())
-                            .toList());
-        }
-
-        Map<TopicPartition, Long> fetchEndOffsets() {
-            Map<TopicPartition, Long> offsets = new HashMap<>();
-            waitForResult(admin.listOffsets(partitions.stream()
-                                    .collect(Collectors.toMap(Function.identity(), _ -> OffsetSpec.latest())))
-                            .all())
-                    .forEach((partition, result) -> offsets.put(partition, result.offset()));
-            return offsets;
-        }
-
-        boolean waitUntilCommitted(Map<TopicPartition, Long> offsets, int furtherRecordCount) {
-            return Waits.waitUntil(JavaClients.TIMEOUT, () -> {
-                var committed =
-                        waitForResult(admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata());
-                return partitions.stream()
-                        .allMatch(partition -> committed.get(partition) != null
-                                && committed.get(partition).offset() >= offsets.get(partition) + furtherRecordCount);
-            });
-        }
-
-        private void writeInput() {
-            try (OutputStream input = producer.getInput()) {
-                while (!isInputFinished) {
-                    String line = inputLines.size() + " " + topic + "-value-" + inputLines.size();
-                    inputLines.add(line);
-                    input.write((line + "\n").getBytes(US_ASCII));
-                    input.flush();
-                    Waits.sleepFor(INPUT_INTERVAL);
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-
-        @Override
-        public void close() {
-            producer.close();
-            consumer.close();
-        }
+        Map<ClientRun, Map<TopicPartition, Long>> endOffsets = new LinkedHashMap<>();
+        runsByTopic.values().forEach(run -> endOffsets.put(run, run.fetchEndOffsets()));
+        endOffsets.forEach((run, offsets) -> run.waitForProgress(offsets, phase));
     }
 }

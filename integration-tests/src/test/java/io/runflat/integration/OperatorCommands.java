@@ -10,10 +10,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Runs {@code bin/runflat} as for a remote cluster, with a controller's properties as its configuration. */
-record OperatorCommands(Path directory, LocalCluster cluster) {
+/** Runs {@code bin/runflat} as for a remote cluster. */
+record OperatorCommands(Path directory, Path configFile) {
+    /** Uses a controller's properties as the configuration. */
+    OperatorCommands(Path directory, LocalCluster cluster) {
+        this(directory, cluster.getNode(cluster.getControllerIds().getFirst()).getConfigFile());
+    }
+
     JsonObject runCommand(int expectedExitCode, Object... arguments) throws IOException {
-        return parseJson(runWithoutCluster(expectedExitCode, List.of(arguments), "--command-config", getConfigFile()));
+        return parseJson(runWithoutCluster(expectedExitCode, List.of(arguments), "--command-config", configFile));
     }
 
     String runWithoutCluster(int expectedExitCode, Object... arguments) throws IOException {
@@ -37,7 +42,7 @@ record OperatorCommands(Path directory, LocalCluster cluster) {
                     "status",
                     "--json",
                     "--command-config",
-                    getConfigFile())) {
+                    configFile)) {
                 JsonObject status = parseJson(command.expectExit().readOutput());
                 if (!status.has("error") && condition.test(status)) {
                     return status;
@@ -47,10 +52,6 @@ record OperatorCommands(Path directory, LocalCluster cluster) {
                         .isPositive();
             }
         }
-    }
-
-    private Path getConfigFile() {
-        return cluster.getNode(cluster.getControllerIds().getFirst()).getConfigFile();
     }
 
     static JsonObject parseJson(String text) {

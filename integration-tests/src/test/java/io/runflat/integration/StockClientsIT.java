@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.bench.operations.ExternalClient;
-import io.runflat.local.SystemCommands;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
 import java.io.IOException;
@@ -79,18 +78,9 @@ class StockClientsIT {
 
     @Test
     void saramaProducesIdempotentlyAndConsumesInAGroup() throws Exception {
-        Path goPath = Path.of("/usr/share/gocode");
-        InstalledClients.requireClient(
-                "Sarama",
-                SystemCommands.isInstalled("go") && Files.exists(goPath.resolve("src/github.com/Shopify/sarama")));
-        Path source = Path.of("src/test/resources/sarama_client.go").toAbsolutePath();
-        List<Object> environment =
-                List.of("GO111MODULE=off", "GOPATH=" + goPath, "GOCACHE=" + directory.resolve("go-cache"));
+        SaramaClient.requireInstalled();
 
-        String output = runCommand(
-                directory, "env", environment, "go", "run", source, cluster.getBootstrapServers(), "sarama", 500);
-
-        assertThat(output.lines())
+        assertThat(SaramaClient.produceAndConsume(directory, cluster.getBootstrapServers(), "sarama", 500))
                 .containsExactlyElementsOf(
                         IntStream.range(0, 500).mapToObj(Integer::toString).toList());
     }

@@ -14,6 +14,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Advertises the registered APIs. */
 public final class ApiVersionsApi implements ApiFamily {
+    /** KafkaJS and Java clients before 2.4 send this version, which has no software name. */
+    private static final short KAFKAJS_VERSION = 2;
+
     private final KafkaServerConfig config;
 
     public ApiVersionsApi(KafkaServerConfig config) {
@@ -33,12 +36,16 @@ public final class ApiVersionsApi implements ApiFamily {
 
     private void handleRequest(ApiVersionsRequestData request, InFlightRequest context, ApiRegistry registry) {
         ClientSoftware.recordName(context.getConnection().getChannel(), request.clientSoftwareName());
-        if (registry.isBrokerIsolated()
-                && ClientSoftware.getSoftware(context.getConnection().getChannel())
-                        .prefersOpenConnection()) {
+        boolean prefersOpenConnection = context.getVersion() == KAFKAJS_VERSION
+                || ClientSoftware.getSoftware(context.getConnection().getChannel())
+                        .prefersOpenConnection();
+        if (prefersOpenConnection && registry.isBrokerIsolated()) {
             CodeProbes.recordHit("kafka.connection_refused_while_isolated");
-            context.closeConnection(
-                    "this broker is cut off from the controllers, so the client must ask another one for metadata");
+            // KafkaJS tries its next bootstrap address after a reset, but not after an orderly close.
+            context.getConnection()
+                    .resetChannel(
+                            "this broker is cut off from the controllers, so the client must ask another one for metadata");
+            context.omitResponse();
         } else {
             context.sendResponse(createResponse(request, registry));
         }

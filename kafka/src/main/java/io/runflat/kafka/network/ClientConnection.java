@@ -2,6 +2,8 @@ package io.runflat.kafka.network;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundInvoker;
 import io.runflat.kafka.network.ClientMemory.Pool;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
@@ -125,10 +127,14 @@ public final class ClientConnection {
 
     /** Dispatches no further request. */
     public void closeChannel(String reason) {
-        if (!closed) {
-            LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
-            markClosed();
-            var _ = channel.close();
+        closeChannel(channel, reason);
+    }
+
+    /** Like {@link #closeChannel(String)}, but with a TCP reset and without the closing message of TLS. */
+    public void resetChannel(String reason) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            closeChannel(channel.pipeline().firstContext(), reason);
         }
     }
 
@@ -160,5 +166,13 @@ public final class ClientConnection {
     void markClosed() {
         closed = true;
         closeListener.run();
+    }
+
+    private void closeChannel(ChannelOutboundInvoker invoker, String reason) {
+        if (!closed) {
+            LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
+            markClosed();
+            var _ = invoker.close();
+        }
     }
 }
