@@ -56,7 +56,8 @@ final class BlockBuilder {
     /** Returns null if the batches should be stored plain. */
     @Nullable
     BlockHeader compressBatches() {
-        int payloadBytes = BlockCompressor.compressBlock(batches.slice(0, batches.position()), payload.clear());
+        int payloadBytes = BlockCompressor.compressBlock(
+                BlockCompressor.Level.SMALL, batches.slice(0, batches.position()), payload.clear());
         if (payloadBytes == BlockCompressor.NOT_COMPRESSED) {
             return null;
         }

@@ -126,7 +126,9 @@ final class FrameBuilder {
         maxBytes = Math.min(maxBytes, (long) entryBytes * entryBytes / (entryBytes + largeBatchBytes));
         long startCpuNanos = clock.getThreadCpuNanos();
         int sizeBytes = BlockCompressor.compressBlock(
-                frame.slice(FrameHeader.SIZE, entryBytes), compressedFrame.slice(startIndex, (int) maxBytes));
+                BlockCompressor.Level.FAST,
+                frame.slice(FrameHeader.SIZE, entryBytes),
+                compressedFrame.slice(startIndex, (int) maxBytes));
         compression.recordCompression(
                 sizeBytes != BlockCompressor.NOT_COMPRESSED, entryBytes, clock.getThreadCpuNanos() - startCpuNanos);
         if (sizeBytes == BlockCompressor.NOT_COMPRESSED) {

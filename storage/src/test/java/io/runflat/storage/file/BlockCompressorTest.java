@@ -23,7 +23,7 @@ final class BlockCompressorTest {
                     .getBytes(StandardCharsets.UTF_8));
         }
         source.flip().position(7);
-        int length = BlockCompressor.compressBlock(source, compressed.position(3));
+        int length = BlockCompressor.compressBlock(BlockCompressor.Level.SMALL, source, compressed.position(3));
         assertThat(length).isBetween(1, source.remaining() / 4);
 
         ByteBuffer restored = ByteBuffer.allocateDirect(source.remaining() + 1);
@@ -43,7 +43,8 @@ final class BlockCompressorTest {
             source.put((byte) ('0' + random.nextInt(symbolCount)));
         }
 
-        assertThat(BlockCompressor.compressBlock(source.flip(), compressed)).isEqualTo(BlockCompressor.NOT_COMPRESSED);
+        assertThat(BlockCompressor.compressBlock(BlockCompressor.Level.SMALL, source.flip(), compressed))
+                .isEqualTo(BlockCompressor.NOT_COMPRESSED);
         assertThat(compressed.position(8 * 1024)).isEqualTo(ByteBuffer.allocate(compressed.remaining()));
     }
 
@@ -54,7 +55,8 @@ final class BlockCompressorTest {
             source.putLong(isSampled ? 0 : random.nextLong());
         }
 
-        assertThat(BlockCompressor.compressBlock(source.flip(), compressed)).isEqualTo(BlockCompressor.NOT_COMPRESSED);
+        assertThat(BlockCompressor.compressBlock(BlockCompressor.Level.SMALL, source.flip(), compressed))
+                .isEqualTo(BlockCompressor.NOT_COMPRESSED);
         assertThat(compressed).isNotEqualTo(ByteBuffer.allocate(BLOCK_BYTES));
     }
 }
