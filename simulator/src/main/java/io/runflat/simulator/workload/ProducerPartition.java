@@ -62,6 +62,7 @@ final class ProducerPartition {
     private int consecutiveRaceCount;
     private long retryTimeMs;
     private boolean lastResponseSucceeded;
+    private boolean hasAcknowledgedBatch;
     private boolean draining;
     private boolean renumberingRequired;
 
@@ -170,7 +171,7 @@ final class ProducerPartition {
                 && !leaderHistory.hasLedWithin(attempt.brokerId(), MIN_LEADER_HINT_PERIOD_MS)) {
             batch.permitOvertaking();
         }
-        if (error == Errors.UNKNOWN_TOPIC_ID || error == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+        if (!hasAcknowledgedBatch && (error == Errors.UNKNOWN_TOPIC_ID || error == Errors.UNKNOWN_TOPIC_OR_PARTITION)) {
             // The client has learned of a new topic before its leader has.
             batch.permitOvertaking();
         }
@@ -227,6 +228,7 @@ final class ProducerPartition {
 
     private void acknowledgeBatch(ProducedBatch batch) {
         consecutiveRaceCount = 0;
+        hasAcknowledgedBatch = true;
         waitChecker.recordSuccess();
         // Idempotent librdkafka takes a success as the acknowledgment of all earlier batches.
         while (policy == ClientPolicy.LIBRDKAFKA
