@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,29 @@ final class CompressionTest {
             assertThat(((BatchLookup.Found) storage.findByTimestamp(log, batch.timestampMs(), 0)).batch())
                     .isEqualTo(batch.toBytes());
         }
+    }
+
+    @Test
+    void compressionResumesAfterIncompressibleFlushes() throws IOException {
+        PartitionLog log = storage.findLog(0);
+        int incompressibleSize = 800;
+        batches.addAll(storage.appendCommittedBatches(log, 1_000, incompressibleSize));
+        long previousBytes = measureSegmentBytes();
+        assertThat(previousBytes).isGreaterThan(950L * incompressibleSize);
+
+        int compressibleSize = incompressibleSize | TestBatch.COMPRESSIBLE_REMAINDER;
+        batches.addAll(storage.appendCommittedBatches(log, 1_000, compressibleSize));
+
+        assertThat(measureSegmentBytes() - previousBytes).isLessThan(1_000L * compressibleSize / 2);
+        storage.assertLogEndsWith(log, batches);
+    }
+
+    private long measureSegmentBytes() throws IOException {
+        long sizeBytes = 0;
+        for (Path file : storage.listFiles(".log")) {
+            sizeBytes += storage.fileSystem.getFileSize(file);
+        }
+        return sizeBytes;
     }
 
     @Test

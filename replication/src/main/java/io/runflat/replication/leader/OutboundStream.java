@@ -3,7 +3,6 @@ package io.runflat.replication.leader;
 import static io.runflat.replication.leader.ReplicationSender.MAX_CHUNK_BYTES;
 
 import io.netty.buffer.ByteBuf;
-import io.runflat.common.BatchSink;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
@@ -16,13 +15,12 @@ import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends one partition's log to one follower, from the position of its subscription. */
-final class OutboundStream implements ReplicationSender.Stream, BatchSink {
+final class OutboundStream implements ReplicationSender.Stream {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundStream.class);
     private static final int MAX_LIVE_BACKLOG_CHUNKS = 8;
 
@@ -59,7 +57,6 @@ final class OutboundStream implements ReplicationSender.Stream, BatchSink {
     private boolean queued;
     private boolean closed;
     private @Nullable ConnectionKind nextKind;
-    private @Nullable ByteBuf currentMessage;
     private @Nullable SnapshotSender snapshotSender;
 
     OutboundStream(
@@ -299,9 +296,10 @@ final class OutboundStream implements ReplicationSender.Stream, BatchSink {
             // skip.
             status = ReadStatus.FAILED;
         } else if (sentOffset < endOffset && maxBytes > 0) {
-            currentMessage = message;
-            status = log.read(sentOffset, endOffset, maxBytes, true, this);
-            currentMessage = null;
+            status = log.read(sentOffset, endOffset, maxBytes, true, (source, index, length, nextOffset) -> {
+                message.writeBytes(source, index, length);
+                sentOffset = nextOffset;
+            });
         }
         LeaderMessages.finishData(message, batchesIndex);
         if (status == ReadStatus.LOST) {
@@ -321,12 +319,6 @@ final class OutboundStream implements ReplicationSender.Stream, BatchSink {
             LeaderMessages.writeLostRange(message, id, lost);
         }
         sentOffset = lost.range().endOffset();
-    }
-
-    @Override
-    public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
-        Objects.requireNonNull(currentMessage).writeBytes(source, index, length);
-        sentOffset = endOffset;
     }
 
     private void continueStream(ReadStatus status) {
