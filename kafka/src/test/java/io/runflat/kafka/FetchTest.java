@@ -294,6 +294,21 @@ class FetchTest {
     }
 
     @Test
+    void omitsALeaderHintThatMayBeOutdated() {
+        broker.setLeader(topic, 0, TestBroker.BROKER_ID, 6);
+        partition.leadershipConfirmed = false;
+        PartitionData sameEpoch = sendFetch(
+                        createFetch(topic, createPosition(0, 0).setCurrentLeaderEpoch(6)), 18)
+                .getFirst();
+        assertThat(getError(sameEpoch)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(sameEpoch.currentLeader().leaderId()).isEqualTo(-1);
+
+        broker.setLeader(topic, 0, 3, 7);
+        broker.isolated = true;
+        assertThat(fetchFromRack("", 0).currentLeader().leaderId()).isEqualTo(-1);
+    }
+
+    @Test
     void omitsTheLeaderHintForAClientWithARack() {
         broker.setLeader(topic, 0, 3, 6);
 

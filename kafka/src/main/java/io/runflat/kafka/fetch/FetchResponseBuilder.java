@@ -105,9 +105,11 @@ final class FetchResponseBuilder {
             // same response races with that move and can leave the partition there until the next election.
             return;
         }
-        LeaderHint hint = LeaderHint.findHint(
-                shards.getImage(), partition.getPartitionId(), data.errorCode(), context.getListenerName());
-        if (hint == null || context.getVersion() < MIN_HINT_VERSION) {
+        LeaderHint hint =
+                LeaderHint.findHint(shards, partition.getPartitionId(), data.errorCode(), context.getListenerName());
+        if (hint == null
+                || hint.leaderEpoch() <= partition.getPosition().currentLeaderEpoch()
+                || context.getVersion() < MIN_HINT_VERSION) {
             return;
         }
         BrokerAddress leader = hint.leader();

@@ -148,7 +148,7 @@ final class ProduceOperation {
                 .setErrorMessage(error.message())
                 .setBaseOffset(-1)
                 .setLogAppendTimeMs(-1);
-        LeaderHint hint = LeaderHint.findHint(shards.getImage(), partitionId, code.code(), request.getListenerName());
+        LeaderHint hint = LeaderHint.findHint(shards, partitionId, code.code(), request.getListenerName());
         if (hint != null && getVersion() >= MIN_HINT_VERSION) {
             partitionResponse.currentLeader().setLeaderId(hint.leader().id()).setLeaderEpoch(hint.leaderEpoch());
             addEndpoint(hint.leader());

@@ -3,19 +3,25 @@ package io.runflat.kafka.protocol;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.Shards;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a client move to the current leader without a Metadata request or a retry backoff. */
 public record LeaderHint(BrokerAddress leader, int leaderEpoch) {
-    /** Returns null unless {@code errorCode} carries hints and the partition has a leader that the client can reach. */
+    /**
+     * Returns null unless {@code errorCode} carries hints and the partition has a leader that the client can reach. An
+     * isolated broker gives none: librdkafka would accept the outdated leader and skip its Metadata request.
+     */
     public static @Nullable LeaderHint findHint(
-            ClusterImage image, @Nullable PartitionId partitionId, short errorCode, String listenerName) {
+            Shards shards, @Nullable PartitionId partitionId, short errorCode, String listenerName) {
         if (partitionId == null
+                || shards.isIsolated()
                 || (errorCode != Errors.NOT_LEADER_OR_FOLLOWER.code()
                         && errorCode != Errors.FENCED_LEADER_EPOCH.code())) {
             return null;
         }
+        ClusterImage image = shards.getImage();
         PartitionInfo info = image.findPartition(partitionId);
         if (info == null) {
             return null;
