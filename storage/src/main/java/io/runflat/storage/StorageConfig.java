@@ -52,20 +52,20 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     }
 
     /**
-     * @param maxFileCount files are created on demand up to this count, and recycled
+     * @param normalFileCount files are created on demand up to this count, and recycled
+     * @param maxFileCount the limit while a checkpoint is late, as one of thousands of busy logs can be
      * @param maxFrameBytes the largest single write
      */
-    public record Wal(int fileBytes, int maxFileCount, int maxFrameBytes, long minCommitIntervalNanos) {
+    public record Wal(
+            int fileBytes, int normalFileCount, int maxFileCount, int maxFrameBytes, long minCommitIntervalNanos) {
         /** The live share of the normal file count at which a checkpoint starts. */
         public static final double CHECKPOINT_FRACTION = 0.4;
-
-        /** A checkpoint of thousands of busy logs can outlast this many files. Only then does the WAL grow to its maximum. */
-        public static final int MAX_NORMAL_FILE_COUNT = 64;
 
         public Wal {
             requireBlockMultiple("fileBytes", fileBytes);
             requireBlockMultiple("maxFrameBytes", maxFrameBytes);
-            requireAtLeast("maxFileCount", maxFileCount, 4);
+            requireAtLeast("normalFileCount", normalFileCount, 4);
+            requireAtLeast("maxFileCount", maxFileCount, normalFileCount);
             requireAtLeast("minCommitIntervalNanos", minCommitIntervalNanos, 0);
         }
 
@@ -80,7 +80,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
         }
 
         private long getCheckpointIntervalBytes() {
-            return (long) (CHECKPOINT_FRACTION * Math.min(maxFileCount, MAX_NORMAL_FILE_COUNT) * fileBytes);
+            return (long) (CHECKPOINT_FRACTION * normalFileCount * fileBytes);
         }
     }
 
@@ -176,6 +176,9 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     public static StorageConfig createDefault(long machineMemoryBytes, long volumeBytes) {
         int walFileBytes = 16 * MIB;
         int walFileCount = Math.clamp(volumeBytes / 8 / walFileBytes, 4, 256);
+        int normalFileCount = Math.min(walFileCount, 64);
+        // Commits are limited from half of the maximum, which a checkpoint that is on time must not reach.
+        int maxFileCount = Math.max(walFileCount, 2 * normalFileCount);
         int spanFileCount = Math.clamp(volumeBytes / 32 / walFileBytes, walFileCount / 2, Integer.MAX_VALUE);
         return new StorageConfig(
                 new Memory(
@@ -184,7 +187,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
                         128 * KIB,
                         DEFAULT_MAX_PRODUCER_COUNT,
                         0),
-                new Wal(walFileBytes, walFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
+                new Wal(walFileBytes, normalFileCount, maxFileCount, 2 * MIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(MIB, 2 * MIB, 32 * KIB, 1_024, 128 * KIB, Math.clamp(volumeBytes / 32, 32L * MIB, GIB)),
                 new Sharing(32 * KIB, 0.8, spanFileCount, volumeBytes / 8),
                 new Timing(100, 1_000, TimeUnit.MINUTES.toMillis(10), 2_500, 10_000, TimeUnit.DAYS.toMillis(1)),
@@ -195,7 +198,7 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     public static StorageConfig createTiny() {
         return new StorageConfig(
                 new Memory(128 * KIB, 256, 2 * KIB, DEFAULT_MAX_PRODUCER_COUNT, 0),
-                new Wal(64 * KIB, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
+                new Wal(64 * KIB, 8, 8, 16 * KIB, TimeUnit.MILLISECONDS.toNanos(1)),
                 new Segments(8 * KIB, 4 * KIB, KIB, 4, 2 * KIB, 64 * KIB),
                 new Sharing(KIB, 0.2, 2, 128 * KIB),
                 new Timing(100, 500, 5_000, 2_500, 3_000, TimeUnit.DAYS.toMillis(1)),

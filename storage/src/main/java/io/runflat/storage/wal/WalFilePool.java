@@ -27,9 +27,13 @@ public final class WalFilePool {
 
     /** {@code liveFiles} and the shared files in {@code unusedFiles} are in write order. */
     WalFilePool(
-            int maxFileCount, List<WalFile> liveFiles, List<WalFile> unusedFiles, int nextIndex, int sharedEndIndex) {
-        this.maxFileCount = maxFileCount;
-        this.normalFileCount = Math.min(maxFileCount, StorageConfig.Wal.MAX_NORMAL_FILE_COUNT);
+            StorageConfig.Wal config,
+            List<WalFile> liveFiles,
+            List<WalFile> unusedFiles,
+            int nextIndex,
+            int sharedEndIndex) {
+        this.maxFileCount = config.maxFileCount();
+        this.normalFileCount = config.normalFileCount();
         this.liveFiles = new ArrayDeque<>(liveFiles);
         this.freeFiles = new ArrayDeque<>();
         this.spareSharedFiles = new ArrayDeque<>();

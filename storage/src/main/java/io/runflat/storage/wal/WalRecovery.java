@@ -161,8 +161,7 @@ public final class WalRecovery {
     public WalFilePool createFilePool() {
         List<WalFile> unusedFiles = new ArrayList<>(firstSequences.keySet());
         unusedFiles.removeAll(liveFiles);
-        return new WalFilePool(
-                context.config().wal().maxFileCount(), liveFiles, unusedFiles, nextFileIndex, sharedEndIndex);
+        return new WalFilePool(context.config().wal(), liveFiles, unusedFiles, nextFileIndex, sharedEndIndex);
     }
 
     /** Several files start with the expected sequence if all but one of those frames were torn. */

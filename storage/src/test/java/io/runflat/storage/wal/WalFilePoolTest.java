@@ -2,11 +2,13 @@ package io.runflat.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.storage.StorageConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WalFilePoolTest {
-    private final WalFilePool pool = new WalFilePool(256, List.of(), List.of(), 0, 0);
+    private final WalFilePool pool =
+            new WalFilePool(new StorageConfig.Wal(16 << 20, 64, 256, 2 << 20, 0), List.of(), List.of(), 0, 0);
 
     @Test
     void growsBeyondTheNormalSizeOnlyWhileACheckpointIsLate() {
