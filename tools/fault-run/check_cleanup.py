@@ -50,15 +50,24 @@ def assign_offsets(checker, writes):
 
 
 def check_retention(checker, prefix="retention"):
-    """No record leaves the log within retention_s of its send, and records do leave it."""
+    """No record leaves the log within retention_s of its send, records do leave it, and none returns."""
     logs = assign_offsets(checker, read_writes(checker, f"{prefix}-writer"))
     trimmed_partitions = set()
     scanner_paths = sorted(checker.directory.glob(f"{prefix}-scanner*.jsonl"))
     for path in checker.list_histories(f"{prefix}-poller") + scanner_paths:
+        previous_offsets = {}
         for kind, event_time, fields in checker.read_history(path):
-            if kind != "log-start" or fields[1] == 0:
+            if kind != "log-start":
                 continue
             partition, start_offset, retention_s = fields
+            # A scanner records only a lower bound of the log start.
+            if path not in scanner_paths and start_offset < previous_offsets.get(partition, 0):
+                checker.report_violation(
+                    "LOG_START_REWIND", path.stem, event_time, *fields, previous_offsets[partition]
+                )
+            previous_offsets[partition] = start_offset
+            if start_offset == 0:
+                continue
             trimmed_partitions.add(partition)
             log = logs[partition]
             age_s = event_time - log[start_offset - 1].send_time if start_offset <= len(log) else 0

@@ -279,7 +279,7 @@ class HistoryChecker:
                 self.report_violation("DELETED_COMMIT", path.stem, event_time, *fields)
 
     def check_log_start(self, path):
-        requested_offset = acknowledged_offset = 0
+        requested_offset = acknowledged_offset = previous_offset = 0
         for kind, event_time, fields in self.read_history(path):
             if kind == "delete-request":
                 requested_offset = fields[0]
@@ -289,6 +289,10 @@ class HistoryChecker:
                 self.report_violation(
                     "WRONG_LOG_START", path.stem, event_time, fields[0], acknowledged_offset, requested_offset
                 )
+            elif kind == "log-start":
+                if fields[0] < previous_offset:
+                    self.report_violation("LOG_START_REWIND", path.stem, event_time, fields[0], previous_offset)
+                previous_offset = fields[0]
 
     def check_broker_lists(self, path):
         """After an empty list, librdkafka discards all brokers and never reconnects."""
