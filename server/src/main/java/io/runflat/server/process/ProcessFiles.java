@@ -24,6 +24,8 @@ final class ProcessFiles {
             Pattern.compile("(io/runflat/(?!bench/|cli/)|org/apache/kafka/common/(record/|protocol/|message/("
                     + "RequestHeader|ApiVersions|Metadata|Produce|Fetch(?!Snapshot)|OffsetForLeaderEpoch|FindCoordinator|Heartbeat"
                     + "|OffsetCommit)))(?!.*JsonConverter)[\\w/$]+\\.class");
+    private static final Pattern DATA_PATH_CLASS =
+            Pattern.compile("io\\.runflat\\.(common|transport|storage|metadata|replication|kafka|groups)\\.");
     private static final Pattern EXTRACTED_LIBRARY = Pattern.compile("(snappy-|liblz4-java-)[\\w.-]+\\.so");
     private static final Path MEMORY_MAP = Path.of("/proc/self/maps");
     private static final long READ_INTERVAL_MS = 30_000;
@@ -73,7 +75,8 @@ final class ProcessFiles {
 
     /**
      * Saves an event loop the time to parse and verify classes at its first failure or its first client. Reflection links a
-     * class without initializing it.
+     * class without initializing it. Classes of the data path are also initialized: the JIT compiler replaces a branch that uses an
+     * uninitialized class with a deoptimization, which the first fault would trigger in the hot path.
      */
     private static void preloadClasses() throws IOException, URISyntaxException, ClassNotFoundException {
         ClassLoader loader = ProcessFiles.class.getClassLoader();
@@ -81,9 +84,9 @@ final class ProcessFiles {
             try (JarFile jar = new JarFile(path.toFile())) {
                 for (JarEntry entry : Collections.list(jar.entries())) {
                     if (NODE_CLASS.matcher(entry.getName()).matches()) {
-                        var _ = loader.loadClass(
-                                        entry.getName().replace(".class", "").replace('/', '.'))
-                                .getDeclaredConstructors();
+                        String className = entry.getName().replace(".class", "").replace('/', '.');
+                        boolean shouldInitialize = DATA_PATH_CLASS.matcher(className).lookingAt();
+                        var _ = Class.forName(className, shouldInitialize, loader).getDeclaredConstructors();
                     }
                 }
             }
