@@ -85,8 +85,10 @@ final class ProcessFiles {
                 for (JarEntry entry : Collections.list(jar.entries())) {
                     if (NODE_CLASS.matcher(entry.getName()).matches()) {
                         String className = entry.getName().replace(".class", "").replace('/', '.');
-                        boolean shouldInitialize = DATA_PATH_CLASS.matcher(className).lookingAt();
-                        var _ = Class.forName(className, shouldInitialize, loader).getDeclaredConstructors();
+                        boolean shouldInitialize =
+                                DATA_PATH_CLASS.matcher(className).lookingAt();
+                        var _ = Class.forName(className, shouldInitialize, loader)
+                                .getDeclaredConstructors();
                     }
                 }
             }

@@ -23,14 +23,17 @@ final class CongestionController {
 
     /** A record waits for an event loop about this many times for each wait for a WAL or a follower. */
     private static final int LOOP_WAITS_PER_COMMIT = 4;
-    /** Bounds the effect of one pause or stall. */
+    /** Bounds the effect of one pause or stall. The bound rises with the baseline, to at most twice this. */
     private static final double MAX_DELAY_MS = 10;
-    /** The delay that background work may add to the baseline: the higher of the two. */
+
+    /** An append that has waited this long shows a stall, which says nothing about the baseline. */
+    private static final long STALL_NANOS = 250_000_000;
+    /** The delay that background work may add: the higher of the two. A busy machine's delay varies by a third without it. */
     private static final double ADDED_DELAY_MS = 0.8;
 
-    private static final double ADDED_DELAY_PER_BASELINE = 0.25;
-    /** In ms of delay times seconds: 0.2 s at 1 ms above the target, or one pause of the disk of about 45 ms. */
-    private static final double MAX_EXCESS = 0.2;
+    private static final double ADDED_DELAY_PER_BASELINE = 0.5;
+    /** A reduction follows this long at twice the allowed added delay, or on a quiet machine one disk pause of about 45 ms. */
+    private static final double MAX_EXCESS_SECONDS = 0.25;
 
     private static final double DELAY_TIME_CONSTANT_SECONDS = 1;
     private static final double MIN_REDUCTION_INTERVAL_SECONDS = 0.25;
@@ -68,7 +71,7 @@ final class CongestionController {
     /** The average delay while there is next to no background work. */
     private double baselineDelayMs;
 
-    private double excess;
+    private double excessSeconds;
     private final List<DelayPart> parts = List.of(
             new DelayPart(Reason.EVENT_LOOP_DELAY), new DelayPart(Reason.DISK_DELAY), new DelayPart(Reason.PEER_DELAY));
 
@@ -99,25 +102,28 @@ final class CongestionController {
         double loopDelayMs = loopDelayNanos / 1e6;
         double walDelayMs = walWaitNanos / 1e6 / LOOP_WAITS_PER_COMMIT;
         double peerDelayMs = peerDelayNanos / 1e6 / LOOP_WAITS_PER_COMMIT;
-        double delayMs = Math.clamp(loopDelayMs + walDelayMs + peerDelayMs, 0, MAX_DELAY_MS);
-        double gain = Math.min(1, weightSeconds / DELAY_TIME_CONSTANT_SECONDS);
+        double maxDelayMs = MAX_DELAY_MS + Math.min(MAX_DELAY_MS, baselineDelayMs);
+        double delayMs = Math.clamp(loopDelayMs + walDelayMs + peerDelayMs, 0, maxDelayMs);
+        double gain = walWaitNanos > STALL_NANOS ? 0 : Math.min(1, weightSeconds / DELAY_TIME_CONSTANT_SECONDS);
         averageDelayMs += gain * (delayMs - averageDelayMs);
         // A delay that persists at the minimum rate has another cause, such as more live traffic.
         if (averageDelayMs < baselineDelayMs || isAtMinimum(nowNanos)) {
             baselineDelayMs += gain / 2 * (averageDelayMs - baselineDelayMs);
         }
-        double targetMs = baselineDelayMs + Math.max(ADDED_DELAY_MS, ADDED_DELAY_PER_BASELINE * baselineDelayMs);
-        excess = isIdle(nowNanos) ? 0 : Math.clamp(excess + (delayMs - targetMs) * weightSeconds, 0, MAX_EXCESS);
-        parts.get(0).recordDelay(loopDelayMs, gain, excess > 0);
-        parts.get(1).recordDelay(walDelayMs, gain, excess > 0);
-        parts.get(2).recordDelay(peerDelayMs, gain, excess > 0);
-        if (excess == MAX_EXCESS) {
+        double allowedMs = Math.max(ADDED_DELAY_MS, ADDED_DELAY_PER_BASELINE * baselineDelayMs);
+        double excessRatio = (delayMs - baselineDelayMs - allowedMs) / allowedMs;
+        excessSeconds =
+                isIdle(nowNanos) ? 0 : Math.clamp(excessSeconds + excessRatio * weightSeconds, 0, MAX_EXCESS_SECONDS);
+        parts.get(0).recordDelay(loopDelayMs, gain, excessSeconds > 0);
+        parts.get(1).recordDelay(walDelayMs, gain, excessSeconds > 0);
+        parts.get(2).recordDelay(peerDelayMs, gain, excessSeconds > 0);
+        if (excessSeconds == MAX_EXCESS_SECONDS) {
             // An append that has waited since before the last reduction cannot show its effect, so a stall causes only
             // one.
             if (walWaitNanos < nowNanos - reductionNanos) {
                 reduceLimit(Collections.max(parts, Comparator.comparingDouble(part -> part.excessMs)).reason, nowNanos);
             }
-            excess = 0;
+            excessSeconds = 0;
         }
     }
 

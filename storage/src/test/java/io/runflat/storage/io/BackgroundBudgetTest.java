@@ -9,6 +9,7 @@ import io.runflat.testkit.SimulatedEventLoop;
 import io.runflat.testkit.SimulationScheduler;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,6 +115,18 @@ final class BackgroundBudgetTest {
             runWork(5_000, WorkClass.BACKFILL);
         }
         assertThat(runWork(1_000, WorkClass.BACKFILL)).isGreaterThan(500);
+    }
+
+    /** The model: a busy machine, whose delay takes a new value from 3 to 6 ms every 500 ms, whatever the work. */
+    @Test
+    void varyingDelayThatTheWorkDoesNotCauseLeavesItFast() {
+        startAppends(4_500);
+        Random random = new Random(1);
+        for (int step = 0; step < 240; step++) {
+            setLoopDelayMicros(random.nextLong(3_000, 6_000));
+            runWork(500, WorkClass.BACKFILL);
+        }
+        assertThat(grantCount / 120).as("MB/s").isGreaterThan(200);
     }
 
     /** The model: above 100 MB/s a queue builds on the link, and each further MB/s adds 0.2 ms to the round trip. */
