@@ -99,3 +99,17 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | It checks an acknowledgment without an offset in a recreated topic only at the end | As strict: fe0454a checked implicit acknowledgments only at the end, too |
 | The fault run's `ACK_WITHOUT_TWO_REPLICAS` needs all brokers but one to be down | Substitutes make the old condition wrong. The new topic with a replica on every broker checks outages of any two |
 | The models | The checks of fe0454a keep their invariants. The new rules are behind definitions, apart from the tail join in two models, which only adds states |
+
+## Fifth review, at commit 43dbb9b
+
+| Change | Verdict |
+|---|---|
+| `TailJoinIT` appends random values | As strict: only the set-up changed, and the throttle needs that many bytes. Backfill of compressed segments is left to the simulator and the fault run |
+| The Sarama client retries `COORDINATOR_LOAD_IN_PROGRESS` | As strict: Sarama 1.22 returns that JoinGroup error to its caller, every other error still exits, and the output and timeout are the same |
+| The fault run's P5 check | As strict as substitutes permit. The rule is the same for any two brokers on the topic with six replicas, and for the default settings when five cannot write. With two to four brokers out, clients cannot tell which disks hold a record; the simulator checks that |
+| `e9c403e`: the churn waits for a topic ID that it has not deleted | As strict: every read is checked as before, and a broker that never describes the successor ends the run by its timeout |
+| `6060675`: admin clients are renewed | As strict: the same comparison, on more responses |
+| The order check starts after all brokers are up | As strict for handovers, which begin later. Idempotent producers are still checked during start-up in the other scenarios |
+| It exempts a batch that got `UNKNOWN_TOPIC_ID` or `UNKNOWN_TOPIC_OR_PARTITION` | **Weakened.** The comment named new topics, but the exemption applied at any time, also in a handover. It now ends with the producer's first acknowledgment in that partition. 1,000 seeds of `HANDOVERS` pass |
+| It exempts librdkafka's batches in flight at a leader change | **Weaker, and necessary:** no broker can order two connections of that client. Its queued batches and the other clients are checked as before, and `guarantees.md` states it |
+| `c8297ad5` prints violations when they occur | As strict: the counts and the verdict are unchanged |
