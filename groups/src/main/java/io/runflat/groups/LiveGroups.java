@@ -52,10 +52,10 @@ final class LiveGroups {
             GroupLogReplayer replayer,
             LogWriter writer) {
         this.replayer = replayer;
-        this.context = new GroupContext(config, memory, loop, clock, random, writer, this::removeGroup);
+        this.context = new GroupContext(config, memory, loop, clock, random, writer);
         for (StoredGroup stored : replayer.getStore().getGroups()) {
             if (!stored.getMembership().members().isEmpty()) {
-                groups.put(stored.getId(), new Group(stored.getMembership(), context));
+                groups.put(stored.getId(), new Group(stored.getMembership(), context, this::removeGroup));
             }
         }
     }
@@ -163,7 +163,9 @@ final class LiveGroups {
     private Group createGroup(String groupId) {
         StoredGroup stored = replayer.getStore().findGroup(groupId);
         return new Group(
-                stored == null ? StoredGroup.createInitialMembership(groupId) : stored.getMembership(), context);
+                stored == null ? StoredGroup.createInitialMembership(groupId) : stored.getMembership(),
+                context,
+                this::removeGroup);
     }
 
     private void removeGroup(Group group) {

@@ -3,11 +3,16 @@ package io.runflat.integration;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ModuleOrderTest {
     /** A module may depend only on those after it. */
@@ -45,6 +50,25 @@ class ModuleOrderTest {
     @Test
     void packagesHaveNoCycles() {
         slices().matching("io.runflat.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kafka.network", "replication.leader", "storage.log"})
+    void classesOfTheLargestPackagesHaveNoCycles(String packageName) {
+        SliceAssignment byTopLevelClass = new SliceAssignment() {
+            @Override
+            public SliceIdentifier getIdentifierOf(JavaClass type) {
+                return type.getPackageName().equals("io.runflat." + packageName)
+                        ? SliceIdentifier.of(type.getName().replaceFirst("\\$.*", ""))
+                        : SliceIdentifier.ignore();
+            }
+
+            @Override
+            public String getDescription() {
+                return "the top-level classes of " + packageName;
+            }
+        };
+        slices().assignedFrom(byTopLevelClass).should().beFreeOfCycles().check(PRODUCT);
     }
 
     /** The exceptions are the entry point and the benchmark that speaks the controller's protocol. */

@@ -33,7 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Four brokers and one partition on the first three. The test plays the controller and publishes each image. */
+/** Four brokers and one partition on the first three. The test acts as the controller and publishes each image. */
 final class TestCluster implements ControllerChannel {
     static final PartitionId PARTITION_ID = new PartitionId(new TopicId(1, 1), 0);
 

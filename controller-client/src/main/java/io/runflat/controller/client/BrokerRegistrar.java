@@ -99,7 +99,8 @@ final class BrokerRegistrar {
         switch (response.error()) {
             case NONE -> onRegistered.accept(response.brokerEpoch());
             case DIRECTORY_ROLLED_BACK -> {
-                // An earlier attempt with the old directory IDs may still succeed, and must not pass for this one.
+                // An earlier attempt with the old directory IDs may still succeed, and must not be mistaken for this
+                // one.
                 incarnationId = random.nextLong();
                 directories.replaceIds(response.rolledBackDirectories(), this::sendRegistration);
             }

@@ -37,7 +37,7 @@ public final class PreferredElections {
     private final PartitionControl partitions;
     private long batchAgeMs;
 
-    /** Rises while a broker is unresponsive and falls otherwise, so that a slow network cannot defer batches for ever. */
+    /** Rises while a broker is unresponsive and falls otherwise, so that a slow network cannot defer batches indefinitely. */
     private long deferralMs;
 
     /** By broker, since the last batch that had nothing for it. */

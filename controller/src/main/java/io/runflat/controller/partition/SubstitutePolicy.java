@@ -120,7 +120,7 @@ final class SubstitutePolicy {
         }
     }
 
-    /** An original that returns empty has no advantage: it would copy to one broker what the substitutes copy to many. */
+    /** Continues if the original returns empty, because copying to many substitutes is faster than copying to one broker. */
     private boolean shouldAbandonReplacement(PartitionInfo partition, Substitute permanent) {
         int slot = permanent.originalId();
         ReplicaCondition condition = getCondition(partition, permanent.brokerId());

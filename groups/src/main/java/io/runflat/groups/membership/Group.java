@@ -32,10 +32,10 @@ public final class Group {
     private final Members members;
     private final JoinProcessor joinProcessor;
 
-    public Group(Membership stored, GroupContext context) {
+    /** {@code onUnused} receives the group once it holds no state beyond what is committed, and closes it. */
+    public Group(Membership stored, GroupContext context, Consumer<Group> onUnused) {
         this.id = stored.groupId();
-        this.rebalancer =
-                new Rebalancer(stored, context, () -> context.onUnused().accept(this));
+        this.rebalancer = new Rebalancer(stored, context, () -> onUnused.accept(this));
         this.members = rebalancer.getMembers();
         this.joinProcessor = new JoinProcessor(context, rebalancer);
     }

@@ -5,19 +5,13 @@ import io.runflat.common.EventLoop;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupMemory;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/**
- * What the groups of one coordinator share.
- *
- * @param onUnused receives a group that holds no state beyond what is committed, and closes it
- */
+/** What the groups of one coordinator share. */
 public record GroupContext(
         GroupConfig config,
         GroupMemory memory,
         EventLoop loop,
         ClusterClock clock,
         RandomGenerator random,
-        LogWriter writer,
-        Consumer<Group> onUnused) {}
+        LogWriter writer) {}

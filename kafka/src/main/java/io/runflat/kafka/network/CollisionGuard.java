@@ -53,7 +53,7 @@ final class CollisionGuard {
     /** {@code key} is a string or an ID that was just decoded. */
     <T> T recordKey(T key) {
         if (clock == null && ++keyCount > MAX_INLINE_KEY_COUNT) {
-            throw new RequestReader.SizeLimitException("more than " + MAX_INLINE_KEY_COUNT + " strings and IDs");
+            throw new SizeLimitException("more than " + MAX_INLINE_KEY_COUNT + " strings and IDs");
         }
         if (countsByHash != null && countsByHash.merge(key.hashCode(), 1, Integer::sum) > MAX_EQUAL_HASH_COUNT) {
             throw new MalformedDataException(

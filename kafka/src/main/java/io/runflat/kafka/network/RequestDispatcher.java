@@ -87,7 +87,7 @@ final class RequestDispatcher {
                     RequestHeap.getMaxRequestBytes(budget));
             decoded = RequestDecoder.decodeRequest(
                     frame, registry, connection.getSession(), maxHeapBytes, CollisionGuard.createInline());
-        } catch (RequestReader.SizeLimitException _) {
+        } catch (SizeLimitException _) {
             CodeProbes.recordHit("kafka.request_decoded_on_worker");
             pendingFrameIsLarge = true;
             decodeOnWorker(frame, requestClass);

@@ -25,13 +25,6 @@ final class RequestReader extends ByteBufferAccessor {
     private int fieldCount;
     private long copiedBytes;
 
-    /** The request exceeds a limit of the reader. Has no stack trace, since it also selects the slow path. */
-    static final class SizeLimitException extends RuntimeException {
-        SizeLimitException(String excess) {
-            super("request has " + excess, null, false, false);
-        }
-    }
-
     RequestReader(ByteBuffer frame, long maxHeapBytes, CollisionGuard guard) {
         super(frame);
         this.guard = guard;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // Images share the components that did not change.
 public final class ClientSession {
-    /** Bounds the time for which a connection is not read. The rest of the debt follows the next request. */
+    /** Bounds the time for which a connection is not read. The remaining delay applies after the next request. */
     private static final long MAX_THROTTLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private static final long NOT_MUTED = Long.MIN_VALUE;

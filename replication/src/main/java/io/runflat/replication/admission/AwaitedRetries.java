@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The batches without a producer ID that are in one partition's log although their clients got an error; see {@link
- * BatchForwarder}. Each answers one retry. So if two producers send identical batches, as many are stored as are acknowledged.
+ * BatchForwarder}. Each entry matches one retry. So if two producers send identical batches, as many are stored as are acknowledged.
  */
 final class AwaitedRetries {
     /** Clients retry within a second. */

@@ -3,13 +3,10 @@ package io.runflat.replication.admission;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Clock;
 import io.runflat.replication.AppendCallback;
-import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.Partition;
-import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shard;
 import io.runflat.replication.protocol.ForwardingMessages.Request;
-import io.runflat.replication.protocol.ForwardingMessages.Response;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 
@@ -32,7 +29,7 @@ public final class ForwardingService implements ConnectionListener {
     @Override
     public void onMessage(ByteBuf message) {
         Request request = Request.readFrom(message);
-        AppendCallback callback = new ForwardedAppend(request);
+        AppendCallback callback = new ForwardedAppend(request, connection, refusals, clock);
         int index = message.readerIndex();
         Partition partition = shard.findPartition(request.partitionId());
         if (partition == null) {
@@ -44,26 +41,4 @@ public final class ForwardingService implements ConnectionListener {
 
     @Override
     public void onClosed(CloseCause cause) {}
-
-    /** Completes when the batch is in the log. The retry waits for the commit. */
-    final class ForwardedAppend implements AppendCallback {
-        final Request request;
-        private long responseTimeMs = Long.MAX_VALUE;
-
-        ForwardedAppend(Request request) {
-            this.request = request;
-        }
-
-        @Override
-        public AppendOrigin getOrigin() {
-            return new AppendOrigin(refusals, clock.getMonotonicMs(), () -> responseTimeMs, false);
-        }
-
-        @Override
-        public void onAppendComplete(PartitionError error, long baseOffset) {
-            responseTimeMs = clock.getMonotonicMs();
-            Response response = new Response(request.requestId(), error == PartitionError.NONE);
-            connection.send(response.writeTo(connection.allocateMessage(Response.SIZE)));
-        }
-    }
 }

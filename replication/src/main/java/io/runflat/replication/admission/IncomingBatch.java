@@ -10,7 +10,6 @@ import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
-import io.runflat.replication.admission.ForwardingService.ForwardedAppend;
 import org.jspecify.annotations.Nullable;
 
 /** One append, from its arrival to its result. It records every result in the connection's {@code RefusalHistory}. */

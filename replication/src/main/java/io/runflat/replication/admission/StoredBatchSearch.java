@@ -126,7 +126,7 @@ final class StoredBatchSearch implements BatchSink {
     }
 
     /**
-     * Clients that take new timestamps for a retry send one batch at a time. So a batch that is older than the remembered
+     * Clients that assign new timestamps for a retry send one batch at a time. So a batch that is older than the remembered
      * ones is a retry only if its timestamps are the same too.
      */
     private void compareContent(ByteBuf stored) {

@@ -17,7 +17,7 @@ final class ReplicaProgress {
 
     /** Whether the replica is in the ISR that the controller has committed. */
     boolean inIsr;
-    /** Whether a proposal that may yet commit admits the replica. */
+    /** Whether a proposal that can still commit admits the replica. */
     boolean admissionPending;
     /** Whether the replica remains after the current reassignment. */
     boolean reassignmentTarget;

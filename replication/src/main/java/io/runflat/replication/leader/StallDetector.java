@@ -4,7 +4,7 @@ import io.runflat.replication.state.ShardContext;
 
 /** Tells whether appends have waited for one partition's high watermark much longer than they usually do. */
 final class StallDetector {
-    /** Above the commit latency of a healthy partition, since a false alarm costs the client a retry backoff. */
+    /** Above the commit latency of a healthy partition, since a false positive costs the client a retry backoff. */
     private static final long MIN_STALL_MS = 60;
 
     private static final int USUAL_WAIT_FACTOR = 4;

@@ -125,7 +125,7 @@ final class ShardLogs {
                                 .getEndPosition()));
     }
 
-    /** The fewest logs win, so a replaced disk gets back about as many as it had. */
+    /** Selects the directory with the fewest logs, so a replaced disk gets about as many as it had. */
     private Optional<DataDirectory> chooseDirectory() {
         return directories.stream()
                 .filter(directory -> directory.getHealth() != DirectoryHealth.FAILED)

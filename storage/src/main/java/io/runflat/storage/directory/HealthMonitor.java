@@ -97,7 +97,7 @@ final class HealthMonitor {
         long timeoutMs = config.timing().stallTimeoutMs();
         if (nowMs - lastTickMs > config.timing().tickMs() + timeoutMs / 2
                 || context.status().isFull()) {
-            // Time in which the process was paused or the disk was full says nothing about the disk's speed.
+            // Time in which the process was paused or the disk was full does not count as a stall.
             observedSinceMs = nowMs;
         }
         long stallMs = Math.min(getStallMs(), nowMs - observedSinceMs);

@@ -35,7 +35,7 @@ public final class HistoryBuilder {
         return this;
     }
 
-    /** Forgets the batches at or above {@code offset}. A repeated call visits only the rows that were added since. */
+    /** Removes the batches at or above {@code offset}. A repeated call visits only the rows that were added since. */
     public void removeBatchesFrom(long offset) {
         producers.removeBatchesFrom(offset, offset == truncatedOffset ? truncatedRowCount : 0);
         truncatedOffset = offset;

@@ -3,7 +3,6 @@ package io.runflat.storage.log;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.TopicId;
 import io.runflat.storage.StorageConfig;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +32,7 @@ final class ProducerExpirer {
         this.lastEarlyExpirationMs = nowMs;
     }
 
-    void expireIfDue(Collection<WalBackedLog> logs, long nowMs) {
+    void expireIfDue(Iterable<LogState> logs, long nowMs) {
         if (nowMs - lastEarlyExpirationMs < earlyTimeoutMs / CHECKS_PER_TIMEOUT) {
             return;
         }
@@ -43,12 +42,12 @@ final class ProducerExpirer {
         if (isDue) {
             lastExpirationMs = nowMs;
         }
-        for (WalBackedLog log : logs) {
-            if (quota.isNearLimit(log.getPartitionId().topicId())) {
+        for (LogState log : logs) {
+            if (quota.isNearLimit(log.partitionId.topicId())) {
                 CodeProbes.recordHit("storage.early_producer_expiration");
-                log.state.producers.expireProducers(nowMs - earlyTimeoutMs, log.getCommittedOffset());
+                log.producers.expireProducers(nowMs - earlyTimeoutMs, log.tail.getCommittedOffset());
             } else if (isDue) {
-                log.state.producers.expireProducers(nowMs - timeoutMs, log.getCommittedOffset());
+                log.producers.expireProducers(nowMs - timeoutMs, log.tail.getCommittedOffset());
             }
         }
     }
@@ -60,10 +59,10 @@ final class ProducerExpirer {
     }
 
     /** Accounts for all other changes, such as expired rows, snapshots and deleted logs. */
-    void publishCount(Collection<WalBackedLog> logs) {
+    void publishCount(Iterable<LogState> logs) {
         Map<TopicId, Long> counts = new HashMap<>();
-        for (WalBackedLog log : logs) {
-            counts.merge(log.getPartitionId().topicId(), (long) log.state.producers.getProducerCount(), Long::sum);
+        for (LogState log : logs) {
+            counts.merge(log.partitionId.topicId(), (long) log.producers.getProducerCount(), Long::sum);
         }
         Map<TopicId, Long> changes = new HashMap<>(counts);
         publishedCounts.forEach((topicId, count) -> changes.merge(topicId, -count, Long::sum));

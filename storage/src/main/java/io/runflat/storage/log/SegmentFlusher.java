@@ -137,7 +137,8 @@ final class SegmentFlusher {
             shard.loop.execute(() -> {
                 shard.memory.unpinRuns(runs);
                 runningBytes -= sizeBytes;
-                // A small flush says little about the next one, and referenced batches are not sampled.
+                // A small flush does not predict the compression of the next one, and referenced batches are not
+                // sampled.
                 if (compresses
                         && sizeBytes >= config.segments().relogLimitBytes()
                         && written.sharedBytes() == target.sharedBytes()) {

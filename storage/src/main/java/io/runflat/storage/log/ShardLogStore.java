@@ -17,6 +17,7 @@ import io.runflat.storage.io.DirectoryStatus;
 import io.runflat.storage.memory.ShardMemory;
 import io.runflat.storage.wal.WalSubmitter;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -241,9 +242,9 @@ public final class ShardLogStore implements LogStore {
         if (shard.getTickTimeMs() - lastRetentionMs >= config.timing().retentionCheckMs()) {
             lastRetentionMs = shard.getTickTimeMs();
             applyRetention();
-            shard.producerExpirer.publishCount(logs.values());
+            shard.producerExpirer.publishCount(this::iterateStates);
         }
-        shard.producerExpirer.expireIfDue(logs.values(), shard.getTickTimeMs());
+        shard.producerExpirer.expireIfDue(this::iterateStates, shard.getTickTimeMs());
     }
 
     private void applyRetention(List<WalBackedLog> slice) {
@@ -271,5 +272,9 @@ public final class ShardLogStore implements LogStore {
         if (status.isFull() && walStallMs >= config.timing().stallTimeoutMs()) {
             shard.deleteSegmentsBeforeDurable();
         }
+    }
+
+    private Iterator<LogState> iterateStates() {
+        return logs.values().stream().map(log -> log.state).iterator();
     }
 }

@@ -92,7 +92,7 @@ final class FrameBuilder {
         return frame.position() - FrameHeader.SIZE;
     }
 
-    /** Compresses the frame if that pays, adds the header and returns the frame's blocks. */
+    /** Compresses the frame if that reduces the writes, adds the header and returns the frame's blocks. */
     ByteBuffer sealFrame(long sequence, long metadataVersion, long salt) {
         boolean isCompressed = compressFrame();
         ByteBuffer sealed = isCompressed ? compressedFrame : frame;

@@ -1,0 +1,69 @@
+package io.runflat.kafka;
+
+import static io.runflat.controller.protocol.AllocateProducerIdsRequest.MIN_PRODUCER_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class InitProducerIdTest extends ProduceFixture {
+
+    @Test
+    void assignsPrefetchedProducerIdsWhileTheControllerIsDown() {
+        broker.scheduler.runForMs(10);
+        broker.controllerAvailable = false;
+
+        assertThat(IntStream.range(0, 2 * TestBroker.PRODUCER_ID_BLOCK_SIZE)
+                        .mapToObj(_ -> initProducerId(null).producerId() - MIN_PRODUCER_ID))
+                .containsExactly(0L, 1L, 2L, 100L, 101L, 102L);
+        assertThat(initProducerId(null).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+
+        broker.controllerAvailable = true;
+        broker.scheduler.runForMs(3000);
+        assertThat(initProducerId(null).producerId()).isGreaterThan(MIN_PRODUCER_ID + 102);
+    }
+
+    @Test
+    void assignsNoProducerIdOfABlockFromBeforeTheUpgrade() {
+        broker.scheduler.runForMs(10);
+        broker.nextProducerId = 0;
+        IntStream.range(0, TestBroker.PRODUCER_ID_BLOCK_SIZE).forEach(_ -> initProducerId(null));
+        broker.nextProducerId = MIN_PRODUCER_ID + 1_000;
+
+        assertThat(IntStream.range(0, 3 * TestBroker.PRODUCER_ID_BLOCK_SIZE)
+                        .mapToObj(_ -> initProducerId(null).producerId()))
+                .doesNotHaveDuplicates()
+                .allMatch(producerId -> producerId >= MIN_PRODUCER_ID);
+    }
+
+    @Test
+    void servesMoreProducersThanTheReserveInArrivalOrder() {
+        int requestCount = 100 * TestBroker.PRODUCER_ID_BLOCK_SIZE;
+        for (int count = 0; count < requestCount; count++) {
+            client.sendRequest(new InitProducerIdRequestData().setTransactionalId(null), 5);
+        }
+
+        assertThat(IntStream.range(0, requestCount)
+                        .mapToObj(_ -> client.receiveResponse(InitProducerIdResponseData.class)
+                                .producerId()))
+                .allMatch(producerId -> producerId >= 0)
+                .doesNotHaveDuplicates()
+                .isSorted();
+    }
+
+    @Test
+    void refusesTransactionalIdsWithAFatalError() {
+        assertThat(initProducerId("payments").errorCode())
+                .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+    }
+
+    private InitProducerIdResponseData initProducerId(String transactionalId) {
+        return client.callApi(
+                new InitProducerIdRequestData().setTransactionalId(transactionalId),
+                5,
+                InitProducerIdResponseData.class);
+    }
+}
