@@ -29,7 +29,7 @@ Means in ms from `runflat_stage_duration_seconds`, on one broker of the small fl
 
 The broker holds a record for about 14 ms, of which 4 to 5 are the network between brokers. The other half of the median is linger, the
 clients' queues and their network. Thread hand-offs, the first suspect, are under 1 ms outside the WAL. Fetches are over half of a broker's packets
-and replication is about a third, so one duplex connection per peer could remove about a quarter of the packets at most. It was not built.
+and replication is about a third, so one duplex connection per peer could remove about a quarter of the packets at most. It was [built and measured](#what-a-redesign-can-gain) later.
 
 ## Roofline
 
@@ -130,6 +130,45 @@ Polling and paced fetches trade 2 to 5 ms of p50 for less CPU, so they are not i
   the compilers and the background thread, left p99 at 54 ms against 57, and 47 against 43.
 - **Less inlining** cut the compiler from 7 to 10% of a core to 3 or 4%, and the shard used as much more.
 - **Huge pages for the heap, with compact headers,** gave 49, 54 and 51 µs against 59, 54 and 54 at 50,000/s, which is within the variation.
+
+## What a redesign can gain
+
+Twelve brokers of 4 cores and six load machines of 8 ran a fifth of the fleet: 1,200 partitions, 60,000 messages/s, and five producers and 15 consumers per load
+machine, which gives each broker the fleet's 120 client connections. First, two runs removed a whole part of the path, to bound what any change to it could gain.
+
+| One run each; the median load machine | p50 ms | p99 ms | JVM cores | Bounds |
+|---|---|---|---|---|
+| fe0454a, four shards | 36 | 86 | | |
+| Default, two shards | 36 | 81 | 1.06 | |
+| Four shards | 40 | 83 | | |
+| One shard | 31 | 71 | 0.83 | A Fetch that never changes shards, and every other hand-off between shards |
+| One copy of each partition | 19 | 40 | 0.98 | Any change to replication |
+
+So pushing committed batches to the consumer's loop can gain at most an eighth, and it was not built. Halving the p99 needs replication that takes no time at all.
+A broker's machine is 55 to 65% busy, of which the JVM is under half and the network's tunnels are the rest. Shards wait for a core as long as they run, and a round trip
+to a follower takes 6 ms beside the follower's own 2.4.
+
+Replication has the larger share, so the [duplex connection](../experiments/duplex-replication/README.md) was built. Each table is one run that changed variants every 4 s, three times
+each. The figures are medians over seconds and load machines.
+
+| Sockets as in the product | p50 ms | p99 ms | JVM cores | Machine cores |
+|---|---|---|---|---|
+| Base | 34.5 | 72 | 1.00 | 2.32 |
+| Shards spin for 1 ms before they sleep | 34.9 | 70 | 1.31 | 2.63 |
+| Fetch responses 15 ms apart | 37.1 | 73 | 0.98 | 2.28 |
+| Sends and commits 1 ms apart | 35.7 | 82 | 1.02 | 2.35 |
+| The last two | 37.9 | 77 | 1.04 | 2.35 |
+| Sends at once, commits 0.5 ms apart | 36.9 | 87 | 1.02 | 2.35 |
+
+| One duplex socket per peer | p50 ms | p99 ms | JVM cores | Machine cores |
+|---|---|---|---|---|
+| Writes at once | 34.1 | 71 | 1.04 | 2.29 |
+| Writes 2 ms apart | 36.4 | 77 | 1.04 | 2.27 |
+| The same, and sends 1 ms apart | 33.9 | 71 | 1.04 | 2.28 |
+| Writes and commits 1 ms apart, sends at once | 35.5 | 71 | 1.05 | 2.27 |
+
+**Neither fewer packets nor shorter timers moved the latency.** Time saved in one wait reappears in the queues of the tunnels, and the duplex socket's hand-offs between shards
+cost what its shared packets save. It would also need a new protocol version and would let one shard delay another's replication, so it stays out of the product.
 
 ## Large batches
 
