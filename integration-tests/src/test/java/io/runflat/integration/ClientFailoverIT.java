@@ -15,6 +15,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -185,7 +186,7 @@ class ClientFailoverIT {
     private static boolean refusesJavaClient(Node broker) {
         var request = new ApiVersionsRequest.Builder().build((short) 3);
         ByteBuffer frame = request.serializeWithHeader(new RequestHeader(ApiKeys.API_VERSIONS, (short) 3, "probe", 0));
-        try (Socket socket = new Socket(Node.HOST, broker.port())) {
+        try (Socket socket = new Socket(InetAddress.ofLiteral(Node.HOST), broker.port())) {
             DataOutputStream output = new DataOutputStream(socket.getOutputStream());
             output.writeInt(frame.remaining());
             output.write(Utils.toArray(frame));
