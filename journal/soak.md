@@ -127,5 +127,6 @@ were the generator's probe topics, which it creates to time a controller fault. 
 substitute. The return delay doubled with each relapse, to 80 s at the fourth pause of one broker and then to 160 s. All that time a healthy
 replica stayed out of the ISR, and its partition had one complete copy.
 
-The delay now ends at twice its setting, 20 s. A degraded disk's own healthy period of up to 30 s comes before it, so a longer one would not fit in a minute.
+The delay now ends at twice its setting, 20 s. The two failing runs then passed for 20 minutes, but one recovery from a stall took 55.9 s: the disk's own
+healthy period had doubled to 30 s, and the return delay on top of it. So only an outage without its own backoff, a fenced broker, doubles the delay.
 An earlier return costs little: the commit rule hides the replica's next stall, and a pause costs the lag timeout of 250 ms.

@@ -69,16 +69,33 @@ class SubstitutePolicyTest extends SubstituteFixture {
     void returnDelayDoublesOnRelapseUpToItsLimit() {
         startCluster(4);
         for (long delayMs : List.of(RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 2 * RETURN_DELAY_MS, 2 * RETURN_DELAY_MS)) {
+            cluster.getBroker(3).process.pause();
+            cluster.waitUntil(() -> cluster.isFenced(3), 3_000);
+            runForMs(300);
+            changeIsr(List.of(1, 2, 4), List.of(4));
+            cluster.getBroker(3).process.resume();
+            assertThirdReturnsAfter(delayMs);
+        }
+    }
+
+    @Test
+    void returnDelayOfADegradedDirectoryDoesNotDouble() {
+        startCluster(4);
+        for (int relapseCount = 0; relapseCount < 3; relapseCount++) {
             cluster.getBroker(3).directory.health = DirectoryHealth.DEGRADED;
             runForMs(300);
             changeIsr(List.of(1, 2, 4), List.of(4));
             cluster.getBroker(3).directory.health = DirectoryHealth.HEALTHY;
+            assertThirdReturnsAfter(RETURN_DELAY_MS);
+        }
+    }
+
+    private void assertThirdReturnsAfter(long delayMs) {
             runForMs(delayMs - 500);
             assertThat(getPartition().canEnterSlot(3)).isFalse();
             cluster.waitUntil(() -> getPartition().canEnterSlot(3), 1_500);
             changeIsr(List.of(1, 2, 3), List.of());
             assertThat(releaseReplicas()).isEqualTo(ControllerError.NONE);
-        }
     }
 
     @Test

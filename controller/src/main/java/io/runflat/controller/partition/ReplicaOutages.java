@@ -29,6 +29,9 @@ final class ReplicaOutages {
     final class Outage {
         private final RelapseBackoff backoff = new RelapseBackoff(MAX_BACKOFF_FACTOR, RELAPSE_WINDOW_MS);
         private ReplicaCondition condition;
+        /** Whether the last fault was a degraded directory or a demotion, whose healthy period already doubles. */
+        private boolean hasOwnBackoff;
+
         private long startEpoch;
         private long currentEpoch;
         private long durationMs;
@@ -53,6 +56,9 @@ final class ReplicaOutages {
         }
 
         private long getReturnDelayMs() {
+            if (hasOwnBackoff && currentEpoch == startEpoch) {
+                return config.returnDelayMs();
+            }
             long baseMs = config.returnDelayMs() / (currentEpoch == startEpoch ? 1 : RESTART_DELAY_DIVISOR);
             return Math.min(backoff.scalePeriodMs(baseMs), MAX_RETURN_DELAY_FACTOR * config.returnDelayMs());
         }
@@ -66,6 +72,9 @@ final class ReplicaOutages {
                     backoff.recordFailure(timeMs);
                 }
                 recoveredMs = 0;
+            }
+            if (newCondition.needsSubstitute()) {
+                hasOwnBackoff = newCondition.isBetterThan(ReplicaCondition.FULL);
             }
             condition = newCondition;
             currentEpoch = brokerEpoch;
