@@ -96,3 +96,13 @@ one. So requests below version 11 get `NOT_ENOUGH_REPLICAS`, with the same messa
 Sarama 1.50 sometimes hung after the two refusals that an expired producer gets. They cannot be dropped, because they protect a new
 librdkafka producer's [first batch](sequence-gaps.md). Instead no producer expires while a directory has at most 100,000 rows, which is
 13 MB. Sarama and franz-go themselves were not run.
+
+## Batches that cross a graceful stop
+
+A stopping broker forwarded batches for 200 ms after its handover and then closed its sockets. A Java producer that had not written to a partition in
+that time still knew the old leader. If two of its batches crossed the close in transit, it retried them in reverse order. The simulator exempted that
+case, and without the exemption 1 of 600 `HANDOVERS` seeds failed.
+
+No longer period helps, since an idle producer refreshes its metadata only every 5 minutes, and the close can cross a request at any time. Now the broker
+closes only its output, and processes requests until the client has closed its end. The client sees the same disconnect, but its batches are already
+with the new leader, which recognizes the retries. The exemption is gone.

@@ -1,5 +1,7 @@
 package io.runflat.kafka;
 
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -61,6 +63,7 @@ public final class KafkaServer implements AutoCloseable {
     private final ClientSecurity security;
     private final ProducerIdApi producerIds;
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+    private volatile boolean draining;
 
     /** Loads native libraries from disk, so it must not run on an event loop. */
     public KafkaServer(
@@ -142,6 +145,9 @@ public final class KafkaServer implements AutoCloseable {
         ClientConnection connection = new ClientConnection(channel, listenerName, shard, limits, session, metrics);
         channel.pipeline().addLast(new ConnectionHandler(connection, registry, pacers.get(shardIndex)));
         channels.add(channel);
+        if (draining) {
+            var _ = channel.close();
+        }
     }
 
     public RequestMetrics getMetrics() {
@@ -164,6 +170,16 @@ public final class KafkaServer implements AutoCloseable {
                 handler.promptMetadataRefresh(new SplittableRandom(channel.id().hashCode()).nextInt());
             }
         }
+    }
+
+    /** Ends all current and future connections. Completes, within a second, once the batches in transit are processed. */
+    public CompletableFuture<Void> drainConnections() {
+        draining = true;
+        return CompletableFuture.allOf(channels.stream()
+                .map(channel -> channel.pipeline().get(ConnectionHandler.class))
+                .filter(Objects::nonNull)
+                .map(ConnectionHandler::closeForShutdown)
+                .toArray(CompletableFuture[]::new));
     }
 
     /** Closes all current and future connections, without waiting. */

@@ -28,6 +28,7 @@ public final class ClientConnection {
     private Runnable closeListener = () -> {};
     private long lastReadNanos;
     private volatile boolean hasProducedWithoutAcks;
+    private volatile boolean hasReversingProducer;
     private boolean draining;
     private boolean closed;
 
@@ -123,6 +124,17 @@ public final class ClientConnection {
     /** Thread-safe. */
     public void recordProduceWithoutAcks() {
         hasProducedWithoutAcks = true;
+    }
+
+    /** See {@link io.runflat.kafka.protocol.ClientSoftware#reversesRetries}. Thread-safe. */
+    public void recordReversingProducer() {
+        if (!hasReversingProducer) {
+            hasReversingProducer = true;
+        }
+    }
+
+    boolean hasReversingProducer() {
+        return hasReversingProducer;
     }
 
     /** Dispatches no further request. */

@@ -1,5 +1,6 @@
 package io.runflat.kafka.network;
 
+import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -135,6 +136,13 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     /** See {@link MetadataPrompt}. Thread-safe. */
     public void promptMetadataRefresh(int randomValue) {
         loop.execute(() -> metadataPrompt.schedulePrompt(randomValue));
+    }
+
+    /** See {@link LingeringClose}. Thread-safe. */
+    public CompletableFuture<Void> closeForShutdown() {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        loop.execute(() -> LingeringClose.closeConnection(connection, responses, metadataPrompt.hasFetched(), completion));
+        return completion;
     }
 
     /** A large response that the client does not read holds memory that others may need before the next periodic check. */

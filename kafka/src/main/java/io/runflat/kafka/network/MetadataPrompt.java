@@ -34,6 +34,10 @@ final class MetadataPrompt {
         hasProduced |= apiKey == ApiKeys.PRODUCE.id;
     }
 
+    boolean hasFetched() {
+        return hasFetched;
+    }
+
     /** While this is true no request starts, so the client's retries duplicate nothing. */
     boolean isClosing() {
         return closing;

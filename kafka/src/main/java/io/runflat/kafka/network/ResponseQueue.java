@@ -45,6 +45,7 @@ final class ResponseQueue {
     private int unreadFetchCount;
     private int unreadOtherCount;
     private long lastProgressMs;
+    private @Nullable Runnable drainListener;
 
     /**
      * @param writeListener runs after each write to the open channel, with whether it left a large response unread
@@ -91,6 +92,11 @@ final class ResponseQueue {
         return unreadCount == 0 ? 0 : loop.getClock().getMonotonicMs() - lastProgressMs;
     }
 
+    /** Writes no further response. {@code onDrained} runs once the connection is closed and all its requests have completed. */
+    void discardOutput(Runnable onDrained) {
+        drainListener = onDrained;
+    }
+
     void addResponse(QueuedResponse response) {
         responses.add(response);
         requestBytes += response.getRequestSizeBytes();
@@ -129,6 +135,9 @@ final class ResponseQueue {
         writeScheduled.set(false);
         if (!channel.isOpen()) {
             responses.removeIf(this::discardResponse);
+            if (drainListener != null && connection.isClosed() && responses.isEmpty()) {
+                drainListener.run();
+            }
             return;
         }
         boolean wroteLargeResponse = false;
@@ -144,6 +153,10 @@ final class ResponseQueue {
             exclusiveResponse = response == exclusiveResponse ? null : exclusiveResponse;
             response.recordLatency();
             response.notifyWriteListener();
+            if (drainListener != null) {
+                discardResponse(response);
+                continue;
+            }
             writeSegments(outcome, response.getRequestClass().getResponsePool());
             wroteLargeResponse |= outcome.sizeBytes() > MAX_SMALL_RESPONSE_BYTES;
             if (outcome.closeReason() != null) {

@@ -67,6 +67,9 @@ final class ProduceOperation {
         this.software = acks == 0
                 ? ClientSoftware.OTHER
                 : ClientSoftware.getSoftware(request.getConnection().getChannel(), request.getClientId());
+        if (software.reversesRetries()) {
+            request.getConnection().recordReversingProducer();
+        }
         this.lastCommittedArrivalMs = lastCommittedArrivalMs;
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;

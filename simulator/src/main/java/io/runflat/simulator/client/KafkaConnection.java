@@ -92,6 +92,11 @@ final class KafkaConnection implements ConnectionListener {
 
     @Override
     public void onMessage(ByteBuf message) {
+        if (!message.isReadable()) {
+            // The broker has shut down its output.
+            close();
+            return;
+        }
         input.writeBytes(message);
         while (!closed
                 && input.readableBytes() >= Integer.BYTES

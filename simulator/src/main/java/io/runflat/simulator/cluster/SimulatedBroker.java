@@ -187,7 +187,7 @@ public final class SimulatedBroker extends SimulatedMachine {
         }
         LOG.info("Shutting down {}", this);
         shuttingDown = true;
-        CompletableFuture<Void> stopped = stopping.handOverLeadership().thenCompose(_ -> {
+        CompletableFuture<Void> stopped = stopping.handOverLeadership().thenCompose(_ -> Objects.requireNonNull(clientListener).drainConnections()).thenCompose(_ -> {
             Objects.requireNonNull(clientListener).close();
             return stopping.close();
         });

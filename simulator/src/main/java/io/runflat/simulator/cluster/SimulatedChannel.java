@@ -1,5 +1,8 @@
 package io.runflat.simulator.cluster;
 
+import java.util.function.Supplier;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,7 +24,7 @@ import java.util.random.RandomGenerator;
  * The broker's end of a client connection, as a Netty channel over the simulated network. Like a socket, it splits its
  * input, delivers none while auto-read is off, and reports its closure in a later task. Owned by {@code loop}.
  */
-final class SimulatedChannel extends EmbeddedChannel implements ConnectionListener {
+final class SimulatedChannel extends EmbeddedChannel implements DuplexChannel, ConnectionListener {
     private static final int SPLIT_ONE_IN = 8;
 
     /** Netty's own IDs are random, and the closing order of a channel group depends on their hash codes. */
@@ -50,6 +53,7 @@ final class SimulatedChannel extends EmbeddedChannel implements ConnectionListen
     private final List<ByteBuf> unflushedBuffers = new ArrayList<>();
     private final Deque<ChannelPromise> pendingWrites = new ArrayDeque<>();
     private boolean peerClosed;
+    private boolean outputShutdown;
     private boolean closing;
 
     SimulatedChannel(long id, Connection connection, EventLoop loop, List<EventLoop> allLoops, RandomGenerator random) {
@@ -57,13 +61,61 @@ final class SimulatedChannel extends EmbeddedChannel implements ConnectionListen
         this.connection = connection;
         this.loop = loop;
         this.random = random;
-        this.timeoutChecker = new ProduceTimeoutChecker(allLoops, this::isOpen);
+        this.timeoutChecker = new ProduceTimeoutChecker(allLoops, () -> !isOutputShutdown());
         pipeline().addLast(new OutboundHandler());
     }
 
     @Override
     public boolean isOpen() {
         return !closing && super.isOpen();
+    }
+
+    /** An empty message stands for the end of the stream. */
+    @Override
+    public ChannelFuture shutdownOutput(ChannelPromise promise) {
+        outputShutdown = true;
+        connection.send(connection.allocateMessage(0));
+        return promise.setSuccess();
+    }
+
+    @Override
+    public ChannelFuture shutdownOutput() {
+        return shutdownOutput(newPromise());
+    }
+
+    @Override
+    public boolean isOutputShutdown() {
+        return outputShutdown || !isOpen();
+    }
+
+    @Override
+    public boolean isInputShutdown() {
+        return !isOpen();
+    }
+
+    @Override
+    public boolean isShutdown() {
+        return !isOpen();
+    }
+
+    @Override
+    public ChannelFuture shutdownInput() {
+        return close();
+    }
+
+    @Override
+    public ChannelFuture shutdownInput(ChannelPromise promise) {
+        return close(promise);
+    }
+
+    @Override
+    public ChannelFuture shutdown() {
+        return close();
+    }
+
+    @Override
+    public ChannelFuture shutdown(ChannelPromise promise) {
+        return close(promise);
     }
 
     @Override
@@ -86,6 +138,34 @@ final class SimulatedChannel extends EmbeddedChannel implements ConnectionListen
             unreadFrames.clear();
         }
         readFrames();
+    }
+
+    /** A reset bypasses the pipeline's handlers. */
+    @Override
+    protected void doClose() throws Exception {
+        if (!closing) {
+            closeLater(this::closeFuture);
+        }
+        super.doClose();
+    }
+
+    private void closeLater(Supplier<ChannelFuture> lastStep) {
+        closing = true;
+        loop.execute(() -> {
+            connection.close();
+            releaseUnflushedBuffers();
+            while (!pendingWrites.isEmpty()) {
+                pendingWrites.remove().tryFailure(new ClosedChannelException());
+            }
+            var _ = lastStep.get();
+            runPendingTasks();
+            checkException();
+        });
+    }
+
+    private void releaseUnflushedBuffers() {
+        unflushedBuffers.forEach(ByteBuf::release);
+        unflushedBuffers.clear();
     }
 
     private void readFrames() {
@@ -125,7 +205,7 @@ final class SimulatedChannel extends EmbeddedChannel implements ConnectionListen
 
         @Override
         public void flush(ChannelHandlerContext context) {
-            if (closing || unflushedBuffers.isEmpty()) {
+            if (closing || outputShutdown || unflushedBuffers.isEmpty()) {
                 return;
             }
             ByteBuf message = connection.allocateMessage(
@@ -140,22 +220,7 @@ final class SimulatedChannel extends EmbeddedChannel implements ConnectionListen
 
         @Override
         public void close(ChannelHandlerContext context, ChannelPromise promise) {
-            closing = true;
-            loop.execute(() -> {
-                connection.close();
-                releaseUnflushedBuffers();
-                while (!pendingWrites.isEmpty()) {
-                    pendingWrites.remove().tryFailure(new ClosedChannelException());
-                }
-                var _ = context.close(promise);
-                runPendingTasks();
-                checkException();
-            });
-        }
-
-        private void releaseUnflushedBuffers() {
-            unflushedBuffers.forEach(ByteBuf::release);
-            unflushedBuffers.clear();
+            closeLater(() -> context.close(promise));
         }
     }
 }

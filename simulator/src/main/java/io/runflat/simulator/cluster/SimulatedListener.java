@@ -1,5 +1,6 @@
 package io.runflat.simulator.cluster;
 
+import java.util.concurrent.CompletableFuture;
 import io.runflat.common.EventLoop;
 import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
@@ -57,6 +58,10 @@ final class SimulatedListener {
     /** A service has one loop, so there is one for each {@code index} below the run's maximum shard count. */
     static String getServiceName(int index) {
         return "kafka-" + index;
+    }
+
+    CompletableFuture<Void> drainConnections() {
+        return server.drainConnections();
     }
 
     void close() {

@@ -4,7 +4,6 @@ import static io.runflat.simulator.check.Violations.checkPromise;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.simulator.check.BatchStream;
-import io.runflat.simulator.check.LeaderHistory;
 import io.runflat.simulator.check.ProducedBatch;
 import io.runflat.simulator.check.ProducerStateChecker;
 import io.runflat.simulator.check.WaitChecker;
@@ -32,13 +31,10 @@ final class ProducerPartition {
     private static final int MAX_BURST_COUNT = 5;
     private static final int MAX_UNACKNOWLEDGED_COUNT = 8;
     private static final int MAX_CONSECUTIVE_RACE_COUNT = 2;
-    private static final int MAX_ROUND_TRIP_MS = 25;
     private static final int LARGE_BATCH_ONE_IN = 400;
 
-    /** A stopping broker must answer for at least this long after its handover. */
-    private static final int MIN_LEADER_HINT_PERIOD_MS = 150;
 
-    record Attempt(int partitionIndex, int brokerId, ProducedBatch batch, long sendTimeMs) {}
+    record Attempt(int partitionIndex, int brokerId, ProducedBatch batch) {}
 
     private final ProducerClient producer;
     private final ClientPolicy policy;
@@ -48,7 +44,6 @@ final class ProducerPartition {
     private final int index;
     private final BatchStream stream;
     private final WaitChecker waitChecker;
-    private final LeaderHistory leaderHistory;
 
     /** In the order of creation. */
     private final List<ProducedBatch> unacknowledged = new ArrayList<>();
@@ -75,7 +70,6 @@ final class ProducerPartition {
         this.index = index;
         this.stream = producer.history.createStream(producer.metadata.getTopicName(), index, producer.toString());
         this.waitChecker = new WaitChecker(producer.cluster, stream);
-        this.leaderHistory = new LeaderHistory(producer.cluster, producer.metadata.getTopicName(), index);
     }
 
     boolean isFinished() {
@@ -151,7 +145,7 @@ final class ProducerPartition {
         if (oldest) {
             ProducerStateChecker.checkReplicas(producer.cluster.getBrokers(), batch);
         }
-        return new Attempt(index, brokerId, batch, getNowMs());
+        return new Attempt(index, brokerId, batch);
     }
 
     /** A null {@code result} stands for a timeout or a disconnect. */
@@ -167,9 +161,6 @@ final class ProducerPartition {
                     index,
                     result.currentLeader().leaderId(),
                     result.currentLeader().leaderEpoch());
-        } else if (getNowMs() - attempt.sendTimeMs() <= MAX_ROUND_TRIP_MS
-                && !leaderHistory.hasLedWithin(attempt.brokerId(), MIN_LEADER_HINT_PERIOD_MS)) {
-            batch.permitOvertaking();
         }
         if (!hasAcknowledgedBatch && (error == Errors.UNKNOWN_TOPIC_ID || error == Errors.UNKNOWN_TOPIC_OR_PARTITION)) {
             // The client has learned of a new topic before its leader has.
