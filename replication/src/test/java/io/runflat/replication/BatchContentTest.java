@@ -72,6 +72,23 @@ class BatchContentTest {
     }
 
     @Test
+    void batchInFlightAtAnElectionIsADuplicateAfterItsRemoval() {
+        appendSequences(3);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        for (int sequence = 3; sequence < 20; sequence++) {
+            assertThat(sendBatch(createBatch(sequence, sequence)).baseOffset).isEqualTo(sequence);
+        }
+        TestBroker leader = cluster.getBroker(2);
+        leader.execute(() -> leader.getPartition().advanceLogStartOffset(20, 5_000, _ -> {}));
+        assertThat(sendBatch(createBatch(1, 1)).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+        leader.clientsReverseRetries = true;
+        assertThat(sendBatch(createBatch(1, 1)).baseOffset).isEqualTo(1);
+        assertThat(sendBatch(createBatch(9, 2)).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(leader.getLog().getEndOffset()).isEqualTo(20);
+    }
+
+    @Test
     void rowOfFormatVersion1IsComparedWithTheLog() {
         appendSequences(3);
         ProducerTable producers = (ProducerTable) cluster.getBroker(1).getLog().getProducerHistory();

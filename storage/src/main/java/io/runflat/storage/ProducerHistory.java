@@ -1,5 +1,6 @@
 package io.runflat.storage;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
 
@@ -35,6 +36,10 @@ public interface ProducerHistory {
     boolean hasSameChecksum(ByteBuf source, int index);
 
     boolean containsProducer(long producerId);
+
+    /** Returns the current state, which shares its memory with this history, or null if there is no producer. */
+    @Nullable
+    RememberedBatches captureBatches();
 
     /** Classifies the batch at {@code index}. One without a producer ID is always next in sequence. */
     default long classifyBatch(ByteBuf source, int index) {

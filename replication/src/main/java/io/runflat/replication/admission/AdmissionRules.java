@@ -188,13 +188,24 @@ public final class AdmissionRules {
                 yield canWait(batch, LONG_WAIT_MS) ? Wait.STORED_BATCH : new Reject(PartitionError.REQUEST_TIMED_OUT);
             }
             case FAILED -> new Reject(PartitionError.REQUEST_TIMED_OUT);
-            case NOT_FOUND -> hasSameChecksum ? new Duplicate(leader, classification, NO_TIMESTAMP) : rejectConflict();
+            case NOT_FOUND -> hasSameChecksum ? new Duplicate(leader, classification, NO_TIMESTAMP) : decideRemovedBatch(batch, leader);
             case OTHER_CONTENT -> rejectConflict();
             case SAME_CONTENT -> {
                 CodeProbes.recordHit(isRemembered ? "replication.duplicate_read" : "replication.old_duplicate_batch");
                 yield new Duplicate(leader, search.getBaseOffset(), search.getLogAppendTimeMs());
             }
         };
+    }
+
+    /**
+     * The checksum excludes the timestamps, so it cannot tell a retry from the same records after a restart of the sequence. The
+     * Java producer, which alone sends such old retries, never restarts it within an epoch.
+     */
+    private static Decision decideRemovedBatch(IncomingBatch batch, Leader leader) {
+        long baseOffset = batch.origin != null && batch.origin.reversesRetries()
+                ? leader.findInheritedOffset(batch.source, batch.index)
+                : -1;
+        return baseOffset >= 0 ? new Duplicate(leader, baseOffset, NO_TIMESTAMP) : rejectConflict();
     }
 
     private static Decision rejectConflict() {

@@ -39,6 +39,7 @@ public final class Leader implements OutboundStream.Listener {
     private final FollowerStreams streams;
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
+    private final InheritedBatches inheritedBatches;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
 
@@ -62,6 +63,7 @@ public final class Leader implements OutboundStream.Listener {
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
+        this.inheritedBatches = new InheritedBatches(replica);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
@@ -129,6 +131,11 @@ public final class Leader implements OutboundStream.Listener {
     /** When this epoch began, in the shard's time. */
     public long getStartTimeMs() {
         return startTimeMs;
+    }
+
+    /** See {@link InheritedBatches}. Returns a negative value if the batch is not among them. */
+    public long findInheritedOffset(ByteBuf source, int index) {
+        return inheritedBatches.findBaseOffset(source, index);
     }
 
     public boolean hasEnoughReplicas() {
@@ -257,6 +264,7 @@ public final class Leader implements OutboundStream.Listener {
 
     public void resign() {
         resigned = true;
+        inheritedBatches.releaseBatches();
         proposer.settleProposal();
         replicaSet.getReplicas().forEach(streams::closeStream);
         pendingAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);

@@ -1,5 +1,7 @@
 package io.runflat.storage.history;
 
+import io.runflat.storage.RememberedBatches;
+import org.jspecify.annotations.Nullable;
 import static io.runflat.storage.history.RowArray.APPEND_TIME;
 import static io.runflat.storage.history.RowArray.PRODUCER_ID;
 import static io.runflat.storage.history.RowArray.RING_SIZE;
@@ -41,7 +43,7 @@ public final class ProducerTable implements ProducerHistory {
         if (baseSequence == nextSequence) {
             return NEXT_IN_SEQUENCE;
         }
-        int slot = findSlot(row, baseSequence, recordCount);
+        int slot = findSlot(rows, row, baseSequence, recordCount);
         if (slot != MISSING) {
             return rows.getBaseOffset(row, slot);
         }
@@ -57,11 +59,33 @@ public final class ProducerTable implements ProducerHistory {
     @Override
     public boolean hasSameChecksum(ByteBuf source, int index) {
         int row = findRow(RecordBatches.getProducerId(source, index));
-        int slot = row == MISSING
-                ? MISSING
-                : findSlot(
-                        row, RecordBatches.getBaseSequence(source, index), RecordBatches.getRecordCount(source, index));
-        return slot != MISSING && rows.getChecksum(row, slot) == computeRecordsChecksum(source, index);
+        return row != MISSING && findSlotWithChecksum(rows, row, source, index) != MISSING;
+    }
+
+    @Override
+    public @Nullable RememberedBatches captureBatches() {
+        if (rows.getRowCount() == 0) {
+            return null;
+        }
+        RowArray copy = rows.createCopy();
+        return (source, index) -> findBaseOffset(copy, source, index);
+    }
+
+    private static long findBaseOffset(RowArray rows, ByteBuf source, int index) {
+        long producerId = RecordBatches.getProducerId(source, index);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            if (rows.getWord(row, PRODUCER_ID) == producerId
+                    && rows.getEpoch(row) == RecordBatches.getProducerEpoch(source, index)) {
+                int slot = findSlotWithChecksum(rows, row, source, index);
+                return slot == MISSING ? RememberedBatches.NOT_FOUND : rows.getBaseOffset(row, slot);
+            }
+        }
+        return RememberedBatches.NOT_FOUND;
+    }
+
+    private static int findSlotWithChecksum(RowArray rows, int row, ByteBuf source, int index) {
+        int slot = findSlot(rows, row, RecordBatches.getBaseSequence(source, index), RecordBatches.getRecordCount(source, index));
+        return slot != MISSING && rows.getChecksum(row, slot) == computeRecordsChecksum(source, index) ? slot : MISSING;
     }
 
     @Override
@@ -213,7 +237,7 @@ public final class ProducerTable implements ProducerHistory {
         return (int) rowsByProducerId.get(producerId);
     }
 
-    private int findSlot(int row, int baseSequence, int recordCount) {
+    private static int findSlot(RowArray rows, int row, int baseSequence, int recordCount) {
         for (int age = 0; age < rows.getBatchCount(row); age++) {
             int slot = rows.locateSlot(row, age);
             if (rows.getBaseSequence(row, slot) == baseSequence && rows.getRecordCount(row, slot) == recordCount) {
