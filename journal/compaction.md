@@ -52,3 +52,17 @@ KafkaJS repeats a fetch whose response has no record. So a response does not sta
 
 A retry is compared with the stored batch. Once that is compacted, only the checksums of the producer's last five batches remain. Any other
 retry gets a sequence error, as after retention: acknowledging it unseen could lose a different batch with the same sequence.
+
+That error was reachable with default clients. A Java producer's batches to a silent leader are retried after 30 s, when later ones have displaced them
+from the last five and a pass may have removed them. Postponing all compaction by the delivery timeout would change a documented default. But such
+batches are always among the last five at the election. So a new leader keeps a copy-on-write copy of its producer table for 10 minutes, and consults it
+when the log lacks the original. A second election loses the copy, because a follower's rows may still be truncated.
+
+## An old disk as a peer
+
+An old disk served no client before its repair, but it answered other replicas' backfills. If their complete peers were unavailable at that moment, they took a
+deleted value from it, unless they had learned of a purge already. It is now asked only for offsets that every admitted replica lacks. Never asking it was rejected:
+it may hold the last copy.
+
+A rollback that is [not recognized](../docs/controller.md#old-disks) spans at most 3 s while the controllers are up. It can restore a value whose
+tombstone a follower has purged only if `delete.retention.ms` is shorter than the rollback. No broker can tell such a disk from a current one.

@@ -59,3 +59,11 @@ That was tried but not measured or kept: six tests of lost ranges and partial re
 
 A follower that cannot keep up with the append rate used to stay outside the ISR. It now skips, is admitted, and is removed again, at most
 every 16 s, until the controller demotes its broker as slow.
+
+## A backfill that stalled for 15 s
+
+That is the timeout of a backfill request, which is long because a busy peer's budget may delay its answer. A peer that fell silent therefore held the fetch,
+although the metadata showed it as fenced after 1.5 s. A change of the brokers now ends such a request, and impaired peers are asked last.
+
+An absent range is still not declared lost while a peer is down. That peer may hold the last copy, and a loss tells consumers to skip the records.
+If its disk is gone, starting it with an empty one gives the answer.

@@ -91,11 +91,11 @@ class SubstitutePolicyTest extends SubstituteFixture {
     }
 
     private void assertThirdReturnsAfter(long delayMs) {
-            runForMs(delayMs - 500);
-            assertThat(getPartition().canEnterSlot(3)).isFalse();
-            cluster.waitUntil(() -> getPartition().canEnterSlot(3), 1_500);
-            changeIsr(List.of(1, 2, 3), List.of());
-            assertThat(releaseReplicas()).isEqualTo(ControllerError.NONE);
+        runForMs(delayMs - 500);
+        assertThat(getPartition().canEnterSlot(3)).isFalse();
+        cluster.waitUntil(() -> getPartition().canEnterSlot(3), 1_500);
+        changeIsr(List.of(1, 2, 3), List.of());
+        assertThat(releaseReplicas()).isEqualTo(ControllerError.NONE);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.runflat.kafka;
 
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -45,7 +43,9 @@ import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
 import io.runflat.transport.tls.TlsContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.RangeResponse;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The third replica has the first 100 of 1,500 records and has skipped the rest. The others have several segments. */
 class BackfillTest {
@@ -87,6 +90,22 @@ class BackfillTest {
         cluster.waitUntil(() -> third.getLog().getRanges().listHeldRanges().size() > 2);
         second.crash();
 
+        assertThirdHasAllRecords();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesASilentPeerOnceTheMetadataShowsItsFailure(boolean isFenced) {
+        startThird();
+        cluster.waitUntil(() -> third.getLog().getRanges().listHeldRanges().size() > 2);
+        cluster.isolate(2);
+        cluster.scheduler.runForMs(500);
+        assertThat(third.getLog().getRanges().isComplete()).isFalse();
+
+        second.fenced = isFenced;
+        second.reportedHealth = isFenced ? DirectoryHealth.HEALTHY : DirectoryHealth.DEGRADED;
+        cluster.publishImage();
+        cluster.scheduler.runUntil(third.getLog().getRanges()::isComplete, 2_000);
         assertThirdHasAllRecords();
     }
 

@@ -221,6 +221,30 @@ class CompactionTest {
     }
 
     @Test
+    void backfillTakesNoDeletedValueFromAnOldDisk() {
+        configureTopic("delete.retention.ms", "3600000");
+        deleteKeyWithoutThird();
+        second.crash();
+        second.fileSystem.wipeDisk();
+        cluster.network.blockLink(third.endpoint, first.endpoint);
+        // The leader still streams, but a backfill asks no fenced peer.
+        first.fenced = true;
+        cluster.unadmittedReplicas = List.of(3);
+        third.start();
+        second.start();
+        cluster.commitIsr(1);
+        cluster.scheduler.runForMs(3_000);
+        assertThat(second.getLog().getRanges().listAbsentRanges())
+                .map(absent -> absent.range().startOffset())
+                .containsExactly(0L);
+
+        first.fenced = false;
+        cluster.publishImage();
+        cluster.waitUntil(second.getLog().getRanges()::isComplete);
+        assertThat(readRecords(second)).contains(DELETION).doesNotContain(OLD_VALUE);
+    }
+
+    @Test
     void refusesAnUncompactedCopyBeforeAPurgedRange() {
         purgeTombstoneWithoutThird();
 

@@ -1,8 +1,8 @@
 package io.runflat.storage;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A live view of the last five batches of each idempotent producer in a log, uncommitted ones included. It rolls back

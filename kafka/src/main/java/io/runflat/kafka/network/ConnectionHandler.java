@@ -1,6 +1,5 @@
 package io.runflat.kafka.network;
 
-import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -15,6 +14,7 @@ import io.runflat.kafka.network.ClientMemory.Pool;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,7 +141,8 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     /** See {@link LingeringClose}. Thread-safe. */
     public CompletableFuture<Void> closeForShutdown() {
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        loop.execute(() -> LingeringClose.closeConnection(connection, responses, metadataPrompt.hasFetched(), completion));
+        loop.execute(
+                () -> LingeringClose.closeConnection(connection, responses, metadataPrompt.hasFetched(), completion));
         return completion;
     }
 

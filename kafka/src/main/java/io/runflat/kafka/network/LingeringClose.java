@@ -17,12 +17,14 @@ final class LingeringClose {
     private LingeringClose() {}
 
     static void closeConnection(
-            ClientConnection connection, ResponseQueue responses, boolean hasFetched, CompletableFuture<Void> completion) {
+            ClientConnection connection,
+            ResponseQueue responses,
+            boolean hasFetched,
+            CompletableFuture<Void> completion) {
         boolean mayReverseRetries = connection.hasReversingProducer()
-                || (!hasFetched && ClientSoftware.getSoftware(connection.getChannel()).reversesRetries());
-        if (!mayReverseRetries
-                || !(connection.getChannel() instanceof DuplexChannel channel)
-                || !channel.isOpen()) {
+                || (!hasFetched
+                        && ClientSoftware.getSoftware(connection.getChannel()).reversesRetries());
+        if (!mayReverseRetries || !(connection.getChannel() instanceof DuplexChannel channel) || !channel.isOpen()) {
             var _ = connection.getChannel().close();
             completion.complete(null);
             return;

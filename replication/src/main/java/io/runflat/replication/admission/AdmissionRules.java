@@ -188,7 +188,10 @@ public final class AdmissionRules {
                 yield canWait(batch, LONG_WAIT_MS) ? Wait.STORED_BATCH : new Reject(PartitionError.REQUEST_TIMED_OUT);
             }
             case FAILED -> new Reject(PartitionError.REQUEST_TIMED_OUT);
-            case NOT_FOUND -> hasSameChecksum ? new Duplicate(leader, classification, NO_TIMESTAMP) : decideRemovedBatch(batch, leader);
+            case NOT_FOUND ->
+                hasSameChecksum
+                        ? new Duplicate(leader, classification, NO_TIMESTAMP)
+                        : decideRemovedBatch(batch, leader);
             case OTHER_CONTENT -> rejectConflict();
             case SAME_CONTENT -> {
                 CodeProbes.recordHit(isRemembered ? "replication.duplicate_read" : "replication.old_duplicate_batch");

@@ -58,6 +58,10 @@ final class FetchSweep {
         }
     }
 
+    void onBrokersChanged() {
+        peers.checkConnectedPeer();
+    }
+
     void stop() {
         stopped = true;
         if (fetch != null) {

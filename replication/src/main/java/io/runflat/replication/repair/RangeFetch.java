@@ -131,6 +131,9 @@ final class RangeFetch {
         if (pendingWriteCount == 0) {
             cancelWriteTimeout();
         }
+        while (!hasRejectedData && !remainingPeers.isEmpty() && !mayUsePeer(remainingPeers.element())) {
+            remainingPeers.remove();
+        }
         if (nextOffset < endOffset && !remainingPeers.isEmpty() && receivedBytes < maxBytes && !policy.isPaused()) {
             if (pendingWriteCount < MAX_PENDING_WRITES && !hasRejectedData) {
                 sendRequest(remainingPeers.element());
@@ -138,6 +141,18 @@ final class RangeFetch {
         } else if (pendingWriteCount == 0) {
             completeFetch();
         }
+    }
+
+    /**
+     * No purge of tombstones has waited for a log that is not admitted, such as an old disk. It may hold a value whose tombstone
+     * another replica has removed, so it supplies a compacted topic only with offsets that every admitted replica lacks.
+     */
+    private boolean mayUsePeer(BrokerInfo peer) {
+        return peers.isRunning(peer)
+                && (!replica.getTopic().config().isCompacted()
+                        || peers.isAdmitted(peer.id())
+                        || replica.getInfo().replicas().stream()
+                                .allMatch(id -> lackingBrokerIds.contains(id) || !peers.isAdmitted(id)));
     }
 
     /** Ends the fetch at once, and keeps nothing that is not committed. */

@@ -62,6 +62,13 @@ public final class RangeFetcher {
         return backfill.getPendingBytes();
     }
 
+    /** A broker was fenced, restarted or changed its health. */
+    public void onBrokersChanged() {
+        repair.onBrokersChanged();
+        backfill.onBrokersChanged();
+        readerFetch.onBrokersChanged();
+    }
+
     public void stop() {
         repair.stop();
         backfill.stop();

@@ -1,7 +1,9 @@
 package io.runflat.replication.repair;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.replication.state.ReplicaState;
@@ -19,6 +21,8 @@ final class RangePeers {
     private final Transport transport;
     private final long timeoutMs;
     private @Nullable RangeClient client;
+    private @Nullable BrokerInfo connectedPeer;
+    private boolean wasImpaired;
 
     RangePeers(ReplicaState replica, Transport transport, long timeoutMs) {
         this.timeoutMs = timeoutMs;
@@ -26,7 +30,7 @@ final class RangePeers {
         this.transport = transport;
     }
 
-    /** The connected peer comes first, then complete ISR members, and among them undamaged ones and followers. */
+    /** Among admitted, healthy peers the connected one comes first, then complete ISR members, and among them undamaged ones and followers. */
     List<BrokerInfo> listPeers() {
         ShardContext shard = replica.getShard();
         PartitionInfo info = replica.getInfo();
@@ -35,12 +39,50 @@ final class RangePeers {
                 .map(shard::findBroker)
                 .filter(Objects::nonNull)
                 .filter(peer -> !peer.fenced())
-                .sorted(Comparator.comparing((BrokerInfo peer) -> client == null || !client.isConnectedTo(peer.id()))
+                .sorted(Comparator.comparing((BrokerInfo peer) -> !isAdmitted(peer.id()))
+                        .thenComparing(peer -> isImpaired(peer.id()))
+                        .thenComparing(peer -> client == null || !client.isConnectedTo(peer.id()))
                         .thenComparing(peer -> !info.isComplete(peer.id()))
                         .thenComparing(peer -> !info.isr().contains(peer.id()))
                         .thenComparing(peer -> peer.hasDamagedReplica(replica.getId()))
                         .thenComparing(peer -> peer.id() == info.leader()))
                 .toList();
+    }
+
+    /** See {@link ReplicaState#isAdmitted}. */
+    boolean isAdmitted(int peerId) {
+        BrokerInfo peer = replica.getShard().findBroker(peerId);
+        return peer != null
+                && replica.getInfo().replicas().contains(peerId)
+                && ReplicaCondition.hasDirectory(peer, replica.getInfo().getDirectoryId(peerId));
+    }
+
+    /** Returns whether the metadata says that the peer may not answer, although it is not fenced. */
+    private boolean isImpaired(int peerId) {
+        ReplicaCondition condition = getCondition(peerId);
+        return condition.needsSubstitute() && !condition.staysUntilSwap();
+    }
+
+    private ReplicaCondition getCondition(int peerId) {
+        BrokerInfo peer = replica.getShard().findBroker(peerId);
+        return peer == null || !replica.getInfo().replicas().contains(peerId)
+                ? ReplicaCondition.UNAVAILABLE
+                : ReplicaCondition.evaluateCandidate(peer, replica.getInfo().getDirectoryId(peerId));
+    }
+
+    /** Returns whether {@code peer}, from an earlier image, is still that process and is not fenced. */
+    boolean isRunning(BrokerInfo peer) {
+        BrokerInfo current = replica.getShard().findBroker(peer.id());
+        return current != null && current.epoch() == peer.epoch() && !current.fenced();
+    }
+
+    /** Ends the connection to a peer that has failed since it was opened, so that no request waits for its timeout. */
+    void checkConnectedPeer() {
+        BrokerInfo peer = connectedPeer;
+        if (client != null && peer != null && (!isRunning(peer) || (!wasImpaired && isImpaired(peer.id())))) {
+            CodeProbes.recordHit("replication.range_peer_failed");
+            closeConnection();
+        }
     }
 
     void sendRequest(BrokerInfo peer, RangeRequest request, Consumer<RangeResponse> handler) {
@@ -50,6 +92,8 @@ final class RangePeers {
             connected =
                     new RangeClient(peer, replica.getId(), replica.getShard().getLoop(), transport);
             client = connected;
+            connectedPeer = peer;
+            wasImpaired = isImpaired(peer.id());
         }
         connected.sendRequest(request, timeoutMs, handler);
     }

@@ -105,6 +105,14 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.notifyListeners();
     }
 
+    /** A broker was fenced, restarted or changed its health. */
+    void onBrokersChanged() {
+        if (leader != null) {
+            leader.onBrokersChanged();
+        }
+        rangeFetcher.onBrokersChanged();
+    }
+
     /** Ends the replica's role permanently and leaves its log as it is. */
     void close() {
         closed = true;

@@ -156,12 +156,7 @@ final class ReplicaShard implements Shard {
         }
         logs.releaseQuarantinedFiles(image);
         if (BrokerChanges.affectReplication(previous, image)) {
-            for (Replica replica : replicas.values()) {
-                Leader leader = replica.findLeader();
-                if (leader != null) {
-                    leader.onBrokersChanged();
-                }
-            }
+            replicas.values().forEach(Replica::onBrokersChanged);
         }
         senders.onImageApplied();
     }

@@ -117,7 +117,8 @@ final class BrokerProcess extends NodeProcess {
         Components started = components;
         if (started != null) {
             waitForShutdownStep("hand over leadership", started.node().handOverLeadership(), HANDOVER_TIMEOUT_MS);
-            waitForShutdownStep("drain the client connections", started.kafkaServer().drainConnections(), CLOSE_TIMEOUT_MS);
+            waitForShutdownStep(
+                    "drain the client connections", started.kafkaServer().drainConnections(), CLOSE_TIMEOUT_MS);
             started.kafkaServer().close();
             waitForShutdownStep("close the data directories", started.node().close(), CLOSE_TIMEOUT_MS);
         }

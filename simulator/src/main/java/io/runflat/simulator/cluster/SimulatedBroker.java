@@ -187,10 +187,12 @@ public final class SimulatedBroker extends SimulatedMachine {
         }
         LOG.info("Shutting down {}", this);
         shuttingDown = true;
-        CompletableFuture<Void> stopped = stopping.handOverLeadership().thenCompose(_ -> Objects.requireNonNull(clientListener).drainConnections()).thenCompose(_ -> {
-            Objects.requireNonNull(clientListener).close();
-            return stopping.close();
-        });
+        CompletableFuture<Void> stopped = stopping.handOverLeadership()
+                .thenCompose(_ -> Objects.requireNonNull(clientListener).drainConnections())
+                .thenCompose(_ -> {
+                    Objects.requireNonNull(clientListener).close();
+                    return stopping.close();
+                });
         handleCompletion(stopped, _ -> exitAfterQueuedTasks(MAX_DRAIN_PASS_COUNT));
     }
 

@@ -1,6 +1,5 @@
 package io.runflat.simulator.cluster;
 
-import java.util.concurrent.CompletableFuture;
 import io.runflat.common.EventLoop;
 import io.runflat.kafka.KafkaEnvironment;
 import io.runflat.kafka.KafkaServer;
@@ -15,6 +14,7 @@ import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The production {@link KafkaServer} of one broker process, listening on the simulated network. */

@@ -33,7 +33,6 @@ final class ProducerPartition {
     private static final int MAX_CONSECUTIVE_RACE_COUNT = 2;
     private static final int LARGE_BATCH_ONE_IN = 400;
 
-
     record Attempt(int partitionIndex, int brokerId, ProducedBatch batch) {}
 
     private final ProducerClient producer;

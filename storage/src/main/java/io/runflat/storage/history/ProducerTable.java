@@ -1,7 +1,5 @@
 package io.runflat.storage.history;
 
-import io.runflat.storage.RememberedBatches;
-import org.jspecify.annotations.Nullable;
 import static io.runflat.storage.history.RowArray.APPEND_TIME;
 import static io.runflat.storage.history.RowArray.PRODUCER_ID;
 import static io.runflat.storage.history.RowArray.RING_SIZE;
@@ -10,11 +8,13 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.ProducerHistory;
+import io.runflat.storage.RememberedBatches;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The last five batches of each producer, with the checksums of their records. Owned by the shard's event loop. */
 public final class ProducerTable implements ProducerHistory {
@@ -84,7 +84,8 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     private static int findSlotWithChecksum(RowArray rows, int row, ByteBuf source, int index) {
-        int slot = findSlot(rows, row, RecordBatches.getBaseSequence(source, index), RecordBatches.getRecordCount(source, index));
+        int slot = findSlot(
+                rows, row, RecordBatches.getBaseSequence(source, index), RecordBatches.getRecordCount(source, index));
         return slot != MISSING && rows.getChecksum(row, slot) == computeRecordsChecksum(source, index) ? slot : MISSING;
     }
 
