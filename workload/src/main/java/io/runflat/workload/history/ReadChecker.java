@@ -1,5 +1,6 @@
 package io.runflat.workload.history;
 
+import java.util.function.IntToLongFunction;
 import static io.runflat.workload.history.ViolationKind.LOST_COMMIT;
 import static io.runflat.workload.history.ViolationKind.OFFSET_GAP;
 import static io.runflat.workload.history.ViolationKind.OFFSET_REWIND;
@@ -17,6 +18,9 @@ public final class ReadChecker {
     private final long[] positions;
     private final long[] committedAtAssignment;
 
+    private @Nullable RetentionWindow retention;
+    private IntToLongFunction fetchStartOffset = _ -> 0;
+
     /** @param readsOldRecords whether retention, if the topic has it, may legally overtake this reader */
     public ReadChecker(History history, ReadProgress progress, boolean readsOldRecords) {
         this.history = history;
@@ -24,6 +28,15 @@ public final class ReadChecker {
         this.maySkipDeletedRecords = readsOldRecords && history.getSettings().hasRetention();
         this.positions = new long[history.getSettings().partitionCount()];
         this.committedAtAssignment = new long[positions.length];
+    }
+
+    /**
+     * A gap is then {@link ViolationKind#EXPIRED_UNREAD} if its records were old enough to expire and the broker confirms their
+     * deletion. {@code startOffsetSource} queries a partition's log start, and returns 0 if that fails.
+     */
+    public void enableExpiryCheck(RetentionWindow window, IntToLongFunction startOffsetSource) {
+        retention = window;
+        fetchStartOffset = startOffsetSource;
     }
 
     /** After a rebalance, reading may resume anywhere from the last acknowledged commit to the delivered end. */
@@ -54,7 +67,7 @@ public final class ReadChecker {
         if (offset > expected && maySkipDeletedRecords) {
             history.assumedStartOffsets.getAndAccumulate(partition, offset, Math::max);
         } else if (offset > expected) {
-            violations.addViolation(OFFSET_GAP, partition, offset, progress.name + " expected offset " + expected);
+            reportGap(partition, offset, expected);
         } else if (!isNewlyAssigned) {
             violations.addViolation(OFFSET_REWIND, partition, offset, progress.name + " expected offset " + expected);
         } else if (offset < committedAtAssignment[partition]) {
@@ -64,5 +77,18 @@ public final class ReadChecker {
                     offset,
                     progress.name + " resumed below its committed offset " + committedAtAssignment[partition]);
         }
+    }
+
+    private void reportGap(int partition, long offset, long expected) {
+        ViolationKind kind = OFFSET_GAP;
+        String description = progress.name + " expected offset " + expected;
+        if (retention != null && retention.hasUnexpiredRecordBelow(partition, offset)) {
+            description += "; a skipped record is younger than retention.ms";
+        } else if (retention != null) {
+            long startOffset = fetchStartOffset.applyAsLong(partition);
+            kind = startOffset >= offset ? ViolationKind.EXPIRED_UNREAD : OFFSET_GAP;
+            description += "; the log starts at " + startOffset;
+        }
+        history.getViolations().addViolation(kind, partition, offset, description);
     }
 }

@@ -12,6 +12,8 @@ public enum ViolationKind {
     INVALID_OFFSET,
     /** A reader was not given some offsets. */
     OFFSET_GAP,
+    /** A tail group fell so far behind that records expired before it read them. The brokers deleted them correctly. */
+    EXPIRED_UNREAD,
     /** A reader was given an earlier offset without a rebalance. */
     OFFSET_REWIND,
     /** An idempotent producer's record is in the log twice. */

@@ -1,5 +1,6 @@
 package io.runflat.workload.load;
 
+import org.apache.kafka.common.KafkaException;
 import io.runflat.workload.history.ReadChecker;
 import io.runflat.workload.history.ReadProgress;
 import io.runflat.workload.history.RecordFormat;
@@ -35,6 +36,9 @@ final class GroupMember implements ConsumerRebalanceListener {
                 context.clients(),
                 Map.of("group.id", group.getName()),
                 new ReadChecker(context.history(), group, false));
+        if (context.retention() != null) {
+            consumer.checker.enableExpiryCheck(context.retention(), this::fetchStartOffset);
+        }
     }
 
     /** Runs on the member's own thread until {@link #requestStop}. */
@@ -71,6 +75,18 @@ final class GroupMember implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
         assignedCount = 0;
+    }
+
+    private long fetchStartOffset(int index) {
+        TopicPartition partition = new TopicPartition(context.history().getSettings().topic(), index);
+        try {
+            return consumer.client
+                    .beginningOffsets(List.of(partition), context.clients().getTimeout())
+                    .getOrDefault(partition, 0L);
+        } catch (KafkaException e) {
+            context.clients().recordError("list offsets", e);
+            return 0;
+        }
     }
 
     private void recordDelivery(int partition, ByteBuffer value) {

@@ -288,7 +288,8 @@ public final class LoadOptions {
         return backlogBytes + (long) ((double) rate * recordSize * seconds);
     }
 
-    private double getTopicSeconds(String key) {
+    /** Returns infinity if the topic property {@code key}, in milliseconds, is absent or unlimited. */
+    double getTopicSeconds(String key) {
         String millis = topicProperties.getOrDefault(key, "");
         return millis.matches("\\d{1,18}") ? Long.parseLong(millis) / 1000.0 : Double.POSITIVE_INFINITY;
     }

@@ -74,7 +74,8 @@ final class LoadProducer {
     /** Sends as fast as the cluster accepts. Stops at the first failure. */
     void sendBacklog(long recordCount) {
         for (long count = 0; count < recordCount && failedCount.sum() == 0; count++) {
-            sendRecord(clock.getNowNs(), context.options().getRecordsPerBulkKey());
+            long nowNs = clock.getNowNs();
+            sendRecord(nowNs, nowNs, context.options().getRecordsPerBulkKey());
         }
         producer.flush();
     }
@@ -97,7 +98,7 @@ final class LoadProducer {
                 unsentCount.add((long) Math.ceil((endNs - intendedNs) / intervalNs));
                 return;
             }
-            sendDelays.recordLatency(sendRecord(intendedNs, recordsPerKey), intendedNs, nowNs);
+            sendDelays.recordLatency(sendRecord(intendedNs, nowNs, recordsPerKey), intendedNs, nowNs);
             elapsedNs +=
                     elapsedNs < rampNs ? intervalNs / Math.max(INITIAL_RATE_FRACTION, elapsedNs / rampNs) : intervalNs;
         }
@@ -132,7 +133,7 @@ final class LoadProducer {
 
     /** Returns the record's partition. */
     @SuppressWarnings({"FutureReturnValueIgnored", "ByteBufferBackingArray"})
-    private int sendRecord(long intendedNs, long recordsPerKey) {
+    private int sendRecord(long intendedNs, long sendTimeNs, long recordsPerKey) {
         if (remainingWithKey == 0) {
             key.putLong(0, keys.drawKey(random));
             remainingWithKey = recordsPerKey;
@@ -146,7 +147,12 @@ final class LoadProducer {
         try {
             producer.send(
                     new ProducerRecord<>(history.getSettings().topic(), partition, key.array(), value.array()),
-                    (metadata, error) -> completeSend(partition, sequence, intendedNs, metadata, error));
+                    (metadata, error) -> {
+                        if (error == null && metadata.hasOffset() && context.retention() != null) {
+                            context.retention().recordAcknowledgment(partition, metadata.offset(), sendTimeNs);
+                        }
+                        completeSend(partition, sequence, intendedNs, metadata, error);
+                    });
         } catch (KafkaException e) {
             recordFailure(e);
         }

@@ -1,5 +1,7 @@
 package io.runflat.workload.load;
 
+import io.runflat.workload.history.RetentionWindow;
+import org.jspecify.annotations.Nullable;
 import io.runflat.local.CommandException;
 import io.runflat.local.Units;
 import io.runflat.workload.history.History;
@@ -35,10 +37,17 @@ public final class LoadRun {
         this.history = new History(
                 options.createHistorySettings(ThreadLocalRandom.current().nextLong()));
         this.context = new RunContext(
-                options, new Clients(bootstrapServers, options.clients), history, clock, new FaultWindows());
+                options, new Clients(bootstrapServers, options.clients), history, clock, new FaultWindows(), createRetentionWindow());
         this.control = control;
         this.printer = printer;
         history.getViolations().setExampleListener(example -> printer.printLine("Violation " + example));
+    }
+
+    private @Nullable RetentionWindow createRetentionWindow() {
+        double seconds = options.getTopicSeconds("retention.ms");
+        return Double.isFinite(seconds)
+                ? new RetentionWindow(history.getSettings().partitionCount(), (long) (seconds * Units.NANOS_PER_SECOND), clock::getNowNs)
+                : null;
     }
 
     /** Prints progress and returns the report. Throws only if the load could not be applied. */

@@ -1,5 +1,8 @@
 package io.runflat.workload.history;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
 import static io.runflat.workload.history.ViolationKind.CORRUPT_RECORD;
 import static io.runflat.workload.history.ViolationKind.DUPLICATE_RECORD;
 import static io.runflat.workload.history.ViolationKind.INVALID_OFFSET;
@@ -56,6 +59,21 @@ class HistoryCheckTest {
         assertThat(examples).hasSize(5).allMatch(example -> example.startsWith("INVALID_OFFSET: partition 0"));
         createReader().checkRecord(0, 7, KEY, value);
         assertThat(examples).hasSize(6).last().isEqualTo("OFFSET_GAP: partition 0, offset 7: reader expected offset 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 3, EXPIRED_UNREAD", "11, 3, OFFSET_GAP", "12, 2, OFFSET_GAP"})
+    void gapIsAnExpiryOnlyIfItsRecordsAreOldAndDeleted(long nowSeconds, long startOffset, ViolationKind expected) {
+        List<ByteBuffer> log = sendRecords(4);
+        RetentionWindow window = new RetentionWindow(2, TimeUnit.SECONDS.toNanos(10), () -> TimeUnit.SECONDS.toNanos(nowSeconds));
+        IntStream.range(0, 4).forEach(offset -> window.recordAcknowledgment(0, offset, TimeUnit.SECONDS.toNanos(offset)));
+        ReadChecker reader = new ReadChecker(history, history.getGroups().getFirst(), false);
+        reader.enableExpiryCheck(window, _ -> startOffset);
+
+        reader.checkRecord(0, 0, KEY, log.get(0));
+        reader.checkRecord(0, 3, KEY, log.get(3));
+
+        assertViolations(expected);
     }
 
     @Test
