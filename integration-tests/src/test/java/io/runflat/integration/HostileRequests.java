@@ -181,7 +181,7 @@ final class HostileRequests {
         return encodeRequest(request, 7);
     }
 
-    private static byte[] encodeRequest(ApiMessage request, int version) {
+    static byte[] encodeRequest(ApiMessage request, int version) {
         ByteBuffer body =
                 MessageUtil.toByteBufferAccessor(request, (short) version).buffer();
         return encodeFrame(ApiKeys.forId(request.apiKey()), version, Unpooled.wrappedBuffer(body));

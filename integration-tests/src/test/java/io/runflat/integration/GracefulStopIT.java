@@ -1,0 +1,75 @@
+package io.runflat.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.local.cluster.LocalCluster;
+import io.runflat.local.cluster.Node;
+import java.io.DataInputStream;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class GracefulStopIT {
+    private static final String TOPIC = "events";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    /** A stock producer cannot be timed to the close, so a socket sends its requests once the broker has ended its output. */
+    @Test
+    void javaProducersBatchesThatCrossTheCloseAreStoredInOrder() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 1))) {
+            JavaClients clients = new JavaClients(cluster.getBootstrapServers());
+            clients.createTopic(new NewTopic(TOPIC, Map.of(0, List.of(1, 2, 3))));
+            clients.produceValues(TOPIC, List.of("first"), Map.of());
+            List<byte[]> requests = List.of(encodeProduce("second"), encodeProduce("third"));
+
+            CompletableFuture<Boolean> stopped;
+            try (Socket socket = new Socket(Node.HOST, cluster.getNode(1).port())) {
+                var handshake = new ApiVersionsRequestData()
+                        .setClientSoftwareName("apache-kafka-java")
+                        .setClientSoftwareVersion("4.4.0");
+                socket.getOutputStream().write(HostileRequests.encodeRequest(handshake, 3));
+                DataInputStream input = new DataInputStream(socket.getInputStream());
+                input.skipNBytes(input.readInt());
+                stopped = CompletableFuture.supplyAsync(() -> cluster.stopNode(1));
+                assertThat(input.read()).isEqualTo(-1);
+                for (byte[] request : requests) {
+                    socket.getOutputStream().write(request);
+                }
+            }
+            assertThat(stopped.get()).isTrue();
+
+            clients.produceValues(TOPIC, List.of("fourth"), Map.of());
+            assertThat(clients.readTopic(TOPIC))
+                    .map(ConsumerRecord::value)
+                    .containsExactly("first", "second", "third", "fourth");
+        }
+    }
+
+    private static byte[] encodeProduce(String value) {
+        var records = MemoryRecords.withRecords(
+                Compression.NONE, new SimpleRecord(System.currentTimeMillis(), value.getBytes(UTF_8)));
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(TOPIC)
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
+        return HostileRequests.encodeRequest(request, 9);
+    }
+}
