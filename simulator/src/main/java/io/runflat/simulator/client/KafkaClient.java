@@ -24,6 +24,7 @@ public final class KafkaClient {
     private final Map<Integer, KafkaConnection> connections = new TreeMap<>();
     private final List<Integer> bootstrapBrokerIds;
     private List<Integer> knownBrokerIds;
+    private Runnable readyListener = () -> {};
     private Runnable disconnectListener = () -> {};
 
     public KafkaClient(SimulatedCluster cluster, ClientPolicy policy) {
@@ -65,6 +66,18 @@ public final class KafkaClient {
         return connection.getId();
     }
 
+    /**
+     * Returns whether the broker has answered ApiVersions on the open connection, and opens one if there is none. The stock
+     * producers take no batch from their queues before that.
+     */
+    public boolean requireReadyConnection(int brokerId) {
+        return connections.computeIfAbsent(brokerId, this::openConnection).isReady();
+    }
+
+    public void setReadyListener(Runnable listener) {
+        readyListener = listener;
+    }
+
     /** Chooses the broker for a request that any broker can answer. */
     public int chooseBroker() {
         List<Integer> connectedIds = knownBrokerIds.stream()
@@ -96,7 +109,12 @@ public final class KafkaClient {
                         .setClientSoftwareVersion("1"),
                 policy.getVersion(ApiKeys.API_VERSIONS),
                 policy.getSocketTimeoutMs(requestTimeoutMs),
-                _ -> {});
+                response -> {
+                    if (response != null) {
+                        connection.markReady();
+                        readyListener.run();
+                    }
+                });
         return connection;
     }
 

@@ -35,6 +35,7 @@ final class KafkaConnection implements ConnectionListener {
     private int nextCorrelationId;
     private boolean timeoutCheckScheduled;
     private boolean established;
+    private boolean ready;
     private boolean closed;
 
     /** {@code closeListener} runs before the callbacks of the unanswered requests. */
@@ -52,6 +53,14 @@ final class KafkaConnection implements ConnectionListener {
     /** Returns whether the broker has ever accepted this connection. */
     boolean isEstablished() {
         return established;
+    }
+
+    boolean isReady() {
+        return ready;
+    }
+
+    void markReady() {
+        ready = true;
     }
 
     boolean isIdle() {

@@ -57,6 +57,7 @@ public final class ProducerClient extends SimulatedClient {
         this.partitions = IntStream.range(0, cluster.getConfig().partitionsPerTopic())
                 .mapToObj(index -> new ProducerPartition(this, index))
                 .toList();
+        client.setReadyListener(this::sendBatches);
     }
 
     @Override

@@ -117,7 +117,9 @@ final class ProducerPartition {
         int brokerId = producer.metadata.findLeader(index);
         boolean leaderChanged = brokerId != lastBrokerId;
         draining = hasRequestsInFlight() && (draining || (leaderChanged && retryMode == RetryMode.AFTER_DRAIN));
-        if (brokerId == KafkaClient.NO_BROKER || !canSend(leaderChanged)) {
+        if (brokerId == KafkaClient.NO_BROKER
+                || !canSend(leaderChanged)
+                || !producer.client.requireReadyConnection(brokerId)) {
             return null;
         }
         if (renumberingRequired) {

@@ -1,11 +1,11 @@
 package io.runflat.workload.history;
 
-import java.util.function.IntToLongFunction;
 import static io.runflat.workload.history.ViolationKind.LOST_COMMIT;
 import static io.runflat.workload.history.ViolationKind.OFFSET_GAP;
 import static io.runflat.workload.history.ViolationKind.OFFSET_REWIND;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the records that one consumer receives. Owned by that consumer's thread. */

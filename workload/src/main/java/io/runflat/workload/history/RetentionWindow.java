@@ -22,7 +22,8 @@ public final class RetentionWindow {
     public RetentionWindow(int partitionCount, long retentionNs, LongSupplier clockNs) {
         this.retentionNs = retentionNs;
         this.clockNs = clockNs;
-        this.samples = Stream.generate(ArrayDeque<Sample>::new).limit(partitionCount).toList();
+        this.samples =
+                Stream.generate(ArrayDeque<Sample>::new).limit(partitionCount).toList();
     }
 
     public void recordAcknowledgment(int partition, long offset, long sendTimeNs) {

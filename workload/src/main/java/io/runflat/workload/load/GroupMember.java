@@ -1,6 +1,5 @@
 package io.runflat.workload.load;
 
-import org.apache.kafka.common.KafkaException;
 import io.runflat.workload.history.ReadChecker;
 import io.runflat.workload.history.ReadProgress;
 import io.runflat.workload.history.RecordFormat;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** One consumer of a tail group: it times each record's first delivery and commits once a second. */
@@ -78,7 +78,8 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
 
     private long fetchStartOffset(int index) {
-        TopicPartition partition = new TopicPartition(context.history().getSettings().topic(), index);
+        TopicPartition partition =
+                new TopicPartition(context.history().getSettings().topic(), index);
         try {
             return consumer.client
                     .beginningOffsets(List.of(partition), context.clients().getTimeout())

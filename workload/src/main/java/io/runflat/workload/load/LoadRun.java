@@ -1,11 +1,10 @@
 package io.runflat.workload.load;
 
-import io.runflat.workload.history.RetentionWindow;
-import org.jspecify.annotations.Nullable;
 import io.runflat.local.CommandException;
 import io.runflat.local.Units;
 import io.runflat.workload.history.History;
 import io.runflat.workload.history.HistoryFile;
+import io.runflat.workload.history.RetentionWindow;
 import io.runflat.workload.history.ViolationKind;
 import io.runflat.workload.latency.FaultWindows;
 import io.runflat.workload.latency.RunClock;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One run, phase by phase: set-up, backlog, warm-up, measured period, draining and verification. */
 public final class LoadRun {
@@ -37,7 +37,12 @@ public final class LoadRun {
         this.history = new History(
                 options.createHistorySettings(ThreadLocalRandom.current().nextLong()));
         this.context = new RunContext(
-                options, new Clients(bootstrapServers, options.clients), history, clock, new FaultWindows(), createRetentionWindow());
+                options,
+                new Clients(bootstrapServers, options.clients),
+                history,
+                clock,
+                new FaultWindows(),
+                createRetentionWindow());
         this.control = control;
         this.printer = printer;
         history.getViolations().setExampleListener(example -> printer.printLine("Violation " + example));
@@ -46,7 +51,10 @@ public final class LoadRun {
     private @Nullable RetentionWindow createRetentionWindow() {
         double seconds = options.getTopicSeconds("retention.ms");
         return Double.isFinite(seconds)
-                ? new RetentionWindow(history.getSettings().partitionCount(), (long) (seconds * Units.NANOS_PER_SECOND), clock::getNowNs)
+                ? new RetentionWindow(
+                        history.getSettings().partitionCount(),
+                        (long) (seconds * Units.NANOS_PER_SECOND),
+                        clock::getNowNs)
                 : null;
     }
 

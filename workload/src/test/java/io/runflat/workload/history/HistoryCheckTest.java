@@ -1,8 +1,5 @@
 package io.runflat.workload.history;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.TimeUnit;
 import static io.runflat.workload.history.ViolationKind.CORRUPT_RECORD;
 import static io.runflat.workload.history.ViolationKind.DUPLICATE_RECORD;
 import static io.runflat.workload.history.ViolationKind.INVALID_OFFSET;
@@ -26,10 +23,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that each check accepts what is legal and fails on what is not. All records go to partition 0. */
 class HistoryCheckTest {
@@ -65,8 +65,10 @@ class HistoryCheckTest {
     @CsvSource({"12, 3, EXPIRED_UNREAD", "11, 3, OFFSET_GAP", "12, 2, OFFSET_GAP"})
     void gapIsAnExpiryOnlyIfItsRecordsAreOldAndDeleted(long nowSeconds, long startOffset, ViolationKind expected) {
         List<ByteBuffer> log = sendRecords(4);
-        RetentionWindow window = new RetentionWindow(2, TimeUnit.SECONDS.toNanos(10), () -> TimeUnit.SECONDS.toNanos(nowSeconds));
-        IntStream.range(0, 4).forEach(offset -> window.recordAcknowledgment(0, offset, TimeUnit.SECONDS.toNanos(offset)));
+        RetentionWindow window =
+                new RetentionWindow(2, TimeUnit.SECONDS.toNanos(10), () -> TimeUnit.SECONDS.toNanos(nowSeconds));
+        IntStream.range(0, 4)
+                .forEach(offset -> window.recordAcknowledgment(0, offset, TimeUnit.SECONDS.toNanos(offset)));
         ReadChecker reader = new ReadChecker(history, history.getGroups().getFirst(), false);
         reader.enableExpiryCheck(window, _ -> startOffset);
 
