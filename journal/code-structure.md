@@ -51,7 +51,7 @@ changed tests and the largest classes, and ran scans for cycles, duplicates and 
 | About 60 comments, messages and names with everyday words or an unclear subject | Reworded |
 | `BlockWriter.padTo` had no caller | Deleted |
 
-### Open
+### Open after the review
 
 | Problem | Why it stays |
 |---|---|
@@ -66,7 +66,42 @@ changed tests and the largest classes, and ran scans for cycles, duplicates and 
 The scan for duplicates found 248 pairs of six or more lines with a new side. 234 match only in shape, mostly options and constructors. The
 literal ones in tests are fixtures of up to 20 lines.
 
-### Lines of Java
+## Third pass
+
+| Open finding | Change |
+|---|---|
+| "Session" for replication connections, named after the other end | `ReplicationSender`, `ReplicationReceiver` and `ConnectionKind`. The word now has only Kafka's meaning |
+| `Repair*` classes that also serve backfill and readers | `RangeService`, `RangeRequest`, `RangeResponse`, `RangeClient`, `RangePeers`, `RangeFetcher` |
+| A cycle of 8 classes in `kafka/network` | None. `ClientConnection` holds the shared state, and `ConnectionHandler` reads and dispatches. `InFlightRequest` lost `Responder` and `QueuedResponse`. That adds two small objects per request; the cost was not measured |
+| Cycles in `replication/admission` (4) and `groups/membership` (8) | At most 2 classes remain in each |
+| Four copies of the period that doubles | `RelapseBackoff`. The limits stay with their owners. A directory's relapse window now starts at its recovery, not at the earliest time of it |
+| Two users' test runs selected the same port | A reservation is a bound UDP socket, which needs no shared file |
+
+Counting producer rows at each append added one field to `ShardResources`, and with it a cycle of 13 classes to `storage/log`. No test
+noticed, so `ModuleOrderTest` now rejects class cycles in the three largest packages.
+
+### An isolated broker and stock clients
+
+The refusal at ApiVersions had run only against the simulator's models of the clients. Running stock clients through it found two faults.
+
+| Client | Fault | Cause | Fix |
+|---|---|---|---|
+| librdkafka 2.14 consumer | 24 gaps of 5 to 48 s | Each `NOT_LEADER_OR_FOLLOWER` had a leader hint from the outdated image, naming the broker itself. The client's debug log shows it applying the hint every 500 ms and sending no Metadata request | No hint while isolated, and none that is not newer than the fetcher's epoch. The same run then had no gap above 3.5 s |
+| KafkaJS 2.2.4 | A new client failed if its first bootstrap address was the isolated broker | It treats a closed Metadata request as fatal, and moves to the next address only after a socket error | Its ApiVersions request, the only one in version 2 among current clients, gets a TCP reset |
+
+Each run isolated one of three brokers six times, beside 12 producers and 12 consumers. The Java client, kafka-python and Sarama 1.22 needed no change.
+
+### Caveats that stay
+
+| Caveat | Why the default stays |
+|---|---|
+| A recovery election waits only 10 s for the third replica | A loss needs an unnoticed rollback of one disk and the absence of another. Waiting without limit would keep every partition of a dead broker offline after a power loss |
+| Retention is 3 days, against Kafka's 7 | Raising it would fill the disks of running clusters. The migration page states it |
+| A failed rack gets no substitutes | See [substitutes](substitutes.md#racks) |
+
+The sample files bound the unauthenticated metrics port to all interfaces, which showed topic names and group IDs. They now use loopback.
+
+## Lines of Java
 
 Moved files count only their edits.
 

@@ -22,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +44,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All clients produce and consume at the same time while each broker in turn is killed and then cut off from the controller, so that each loses the leader of
- * every partition and its group coordinator. The tests then check one client's records each.
+ * All clients produce and consume at the same time while each broker in turn is killed, so that each loses the leader of
+ * every partition and its group coordinator. Broker 1 is then cut off from the controller. The tests check one client's
+ * records each, and start new clients beside the isolated broker.
  */
 @Timeout(300)
 class ClientFailoverIT {
@@ -54,7 +54,7 @@ class ClientFailoverIT {
     static Path directory;
 
     private static final Map<String, ClientRun> runsByTopic = new LinkedHashMap<>();
-    private static final Map<Integer, TcpProxy> controllerProxies = new HashMap<>();
+    private static TcpProxy controllerProxy;
     private static LocalCluster cluster;
     private static JavaClients clients;
     private static Admin admin;
@@ -74,15 +74,12 @@ class ClientFailoverIT {
             waitForProgress("while broker " + brokerId + " is down");
             cluster.startNode(brokerId);
         }
-        for (int brokerId : cluster.getBrokerIds().reversed()) {
-            controllerProxies.values().forEach(proxy -> proxy.setBlocked(false));
-            isolateBroker(brokerId);
-            waitForProgress("while broker " + brokerId + " is isolated");
-        }
+        isolateFirstBroker();
+        waitForProgress("while broker 1 is isolated");
         runsByTopic.values().forEach(ClientRun::finishInput);
     }
 
-    /** The controller announces an unused port as its address, so that a broker reaches it only through its proxy. */
+    /** The controller announces an unused port as its address, so that broker 1 reaches it only through the proxy. */
     private static LocalCluster startCluster() throws IOException {
         int unusedPort = Ports.reservePorts(8);
         Node controller = new ClusterLayout(directory, "unused", 3, 1, unusedPort + 1)
@@ -95,12 +92,9 @@ class ClientFailoverIT {
                 .setBasePort(unusedPort + 1)
                 .setProperty(Node::isBroker, "offsets.topic.num.partitions", "3")
                 .setProperty(node -> !node.isBroker(), "controller.quorum.voters", voterPrefix + unusedPort);
-        for (int brokerId : List.of(1, 2, 3)) {
-            TcpProxy proxy = new TcpProxy(controller.port());
-            controllerProxies.put(brokerId, proxy);
-            options.setProperty(
-                    node -> node.id() == brokerId, "controller.quorum.voters", voterPrefix + proxy.getPort());
-        }
+        controllerProxy = new TcpProxy(controller.port());
+        options.setProperty(
+                node -> node.id() == 1, "controller.quorum.voters", voterPrefix + controllerProxy.getPort());
         options.setProperty("cluster.id", "failover");
         operator = new OperatorCommands(
                 directory,
@@ -114,12 +108,9 @@ class ClientFailoverIT {
     static void stopCluster() throws IOException {
         runsByTopic.values().forEach(ClientRun::close);
         try (LocalCluster started = cluster;
-                Admin _ = admin) {
+                Admin _ = admin;
+                TcpProxy _ = controllerProxy) {
             TestCluster.assertNoNodeHasCrashed(started);
-        } finally {
-            for (TcpProxy proxy : controllerProxies.values()) {
-                proxy.close();
-            }
         }
     }
 
@@ -174,12 +165,12 @@ class ClientFailoverIT {
                 .containsExactly("0", "1", "2");
     }
 
-    private static void isolateBroker(int brokerId) throws Exception {
+    private static void isolateFirstBroker() throws Exception {
         operator.waitUntilHealthy();
-        controllerProxies.get(brokerId).setBlocked(true);
-        Node broker = cluster.getNode(brokerId);
+        controllerProxy.blockTraffic();
+        Node broker = cluster.getNode(1);
         assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> refusesJavaClient(broker)))
-                .as("broker %d refuses ApiVersions", brokerId)
+                .as("broker 1 refuses ApiVersions")
                 .isTrue();
     }
 

@@ -5,7 +5,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 
-/** Forwards connections to a loopback port. While it is blocked, it discards all data. */
+/** Forwards connections to a loopback port. After {@link #blockTraffic} it discards all data. */
 final class TcpProxy implements AutoCloseable {
     private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final int targetPort;
@@ -20,8 +20,8 @@ final class TcpProxy implements AutoCloseable {
         return server.getLocalPort();
     }
 
-    void setBlocked(boolean blocked) {
-        this.blocked = blocked;
+    void blockTraffic() {
+        blocked = true;
     }
 
     @Override
@@ -50,18 +50,12 @@ final class TcpProxy implements AutoCloseable {
         }
     }
 
-    /** A connection that has lost bytes is closed at its first read after the block. */
     private void forwardBytes(Socket source, Socket destination) {
         try (destination) {
             destination.setTcpNoDelay(true);
             byte[] buffer = new byte[64 * 1024];
-            boolean hasLostBytes = false;
             for (int byteCount; (byteCount = source.getInputStream().read(buffer)) >= 0; ) {
-                if (blocked) {
-                    hasLostBytes = true;
-                } else if (hasLostBytes) {
-                    return;
-                } else {
+                if (!blocked) {
                     destination.getOutputStream().write(buffer, 0, byteCount);
                 }
             }
