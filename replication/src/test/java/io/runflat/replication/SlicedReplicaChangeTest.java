@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.metadata.Substitute;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,36 @@ class SlicedReplicaChangeTest {
         cluster.getBroker(1).append(7);
         cluster.scheduler.runForMs(100);
         assertThat(cluster.proposals).first().extracting(Proposal::isr).isEqualTo(List.of(1, 2));
+    }
+
+    @Test
+    void opensNewSubstitutesInGrowingSteps() {
+        assignSubstitutes(List.of(1, 2));
+
+        assertThat(countLogs(4)).isEqualTo(1);
+        cluster.scheduler.runForMs(300);
+        assertThat(countLogs(4)).isEqualTo(8);
+        cluster.scheduler.runForMs(500);
+        assertThat(countLogs(4)).isEqualTo(PARTITION_COUNT);
+    }
+
+    @Test
+    void opensSubstitutesWithoutDelayWhileWritesAreRefused() {
+        assignSubstitutes(List.of(1));
+
+        assertThat(countLogs(4)).isEqualTo(PARTITION_COUNT);
+    }
+
+    /** Gives broker 4 the slots of broker 3, and runs for half a step. */
+    private void assignSubstitutes(List<Integer> isr) {
+        cluster.partitionCount = PARTITION_COUNT;
+        cluster.publishImage();
+        cluster.isr = isr;
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.substitutes = List.of(new Substitute(4, 3, Substitute.Role.TEMPORARY));
+        cluster.unadmittedReplicas = List.of(4);
+        cluster.sendImage();
+        cluster.scheduler.runForMs(50);
     }
 
     private int countLogs(int brokerId) {

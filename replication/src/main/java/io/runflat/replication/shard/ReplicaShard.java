@@ -1,6 +1,7 @@
 package io.runflat.replication.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.SlicedWork;
@@ -27,6 +28,7 @@ import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeService;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.replication.state.StepPacer;
 import io.runflat.replication.status.BackfillTracker;
 import io.runflat.storage.PartitionLog;
 import io.runflat.transport.Transport;
@@ -63,6 +65,7 @@ final class ReplicaShard implements Shard {
     private final SlicedWork pendingChanges;
 
     private final Set<RangeService> repairServices = new LinkedHashSet<>();
+    private final StepPacer substitutePacer = new StepPacer(/* growthFactor= */ 2, /* lastStep= */ 7);
     private final Set<PartitionId> pendingIds = new HashSet<>();
     private final List<Consumer<Partition>> replicaListeners = new ArrayList<>();
 
@@ -188,8 +191,28 @@ final class ReplicaShard implements Shard {
             existing.applyTopic(topic);
             compactor.updateReplica(existing.getState());
             logs.deleteObsoleteCopies(existing.getState());
+        } else if (isSpareSubstitute(topic.partitions().get(partitionId.index()))) {
+            scheduleSubstitute(partitionId);
         } else {
             scheduleChange(partitionId);
+        }
+    }
+
+    /** Returns whether this broker's replica is a substitute that no write is waiting for. */
+    private boolean isSpareSubstitute(PartitionInfo info) {
+        return info.findSubstitute(context.getBrokerId()) != null
+                && info.getDirectoryId(context.getBrokerId()).equals(DirectoryId.NONE)
+                && !info.lacksWritableReplicas(context::findBroker);
+    }
+
+    /** An outage assigns all its substitutes in one image, and their simultaneous tail joins would delay live traffic. */
+    private void scheduleSubstitute(PartitionId partitionId) {
+        if (pendingIds.add(partitionId)) {
+            long nowMs = context.getTimeMs();
+            getLoop().scheduleMs(substitutePacer.reserveStartMs(nowMs) - nowMs, () -> {
+                pendingChanges.addStep(() -> applyChange(partitionId));
+                pendingChanges.startSteps();
+            });
         }
     }
 

@@ -23,7 +23,7 @@ public final class ShardContext {
     private final CatchUpThrottle leaderThrottle;
     private final CatchUpThrottle followerThrottle;
     private final long maxCatchUpBytes;
-    private final HandoverPacer handoverPacer = new HandoverPacer();
+    private final StepPacer handoverPacer = new StepPacer(/* growthFactor= */ 5, /* lastStep= */ 3);
     private final ArrayDeque<ReplicaState> changedReplicas = new ArrayDeque<>();
     private final CoalescedTask notification;
     private ClusterImage image = ClusterImage.EMPTY;
@@ -77,7 +77,7 @@ public final class ShardContext {
         return ticker;
     }
 
-    public HandoverPacer getHandoverPacer() {
+    public StepPacer getHandoverPacer() {
         return handoverPacer;
     }
 

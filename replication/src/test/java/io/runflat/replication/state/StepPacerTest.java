@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class HandoverPacerTest {
-    private final HandoverPacer pacer = new HandoverPacer();
+class StepPacerTest {
+    private final StepPacer pacer = new StepPacer(5, 3);
 
     private Map<Long, Long> countByDelayMs(long nowMs, int handoverCount) {
         return Stream.generate(() -> pacer.reserveStartMs(nowMs) - nowMs)
