@@ -47,6 +47,11 @@ public final class CommittedLog {
                 .leaderEpoch();
     }
 
+    /** Returns the highest leader epoch of a batch that was read, or -1. */
+    public int getLastEpoch() {
+        return endOffsetsByEpoch.isEmpty() ? -1 : endOffsetsByEpoch.lastKey();
+    }
+
     PartitionId getPartitionId() {
         return partitionId;
     }

@@ -143,10 +143,11 @@ final class ConsumerPartition {
     private long findMinHighWatermark(int brokerId) {
         Partition replica = consumer.cluster.getBroker(brokerId).findPartition(partitionId);
         PartitionInfo committed = consumer.cluster.getCommittedImage().findPartition(partitionId);
+        // The topic may have been deleted since its last election.
+        int latestEpoch = committed != null ? committed.leaderEpoch() : getLog().getLastEpoch();
         boolean isReplacedLeader = replica != null
-                && committed != null
                 && replica.isMarkerCommitted()
-                && replica.getInfo().leaderEpoch() < committed.leaderEpoch();
+                && replica.getInfo().leaderEpoch() < latestEpoch;
         return isReplacedLeader ? Objects.requireNonNull(replica).getHighWatermark() : committedOffsetAtFetch;
     }
 
