@@ -199,10 +199,16 @@ final class ActiveController {
             case DescribeQuorumRequest request -> serveRequest(request, _ -> describeQuorum(), responder);
             case CreateTopicsRequest request ->
                 deferredRequests.runOrDefer(
-                        () -> request.topics().stream().anyMatch(topic -> tombstones.isReleaseExpected(topic.name())),
+                        () -> brokers.hasStartingBroker()
+                                || request.topics().stream()
+                                        .anyMatch(topic -> tombstones.isReleaseExpected(topic.name())),
                         () -> serveGrowthRequest(request, topics::createTopics, responder),
                         responder);
-            case CreatePartitionsRequest request -> serveGrowthRequest(request, topics::createPartitions, responder);
+            case CreatePartitionsRequest request ->
+                deferredRequests.runOrDefer(
+                        brokers::hasStartingBroker,
+                        () -> serveGrowthRequest(request, topics::createPartitions, responder),
+                        responder);
             case DeleteTopicsRequest request -> serveAdminRequest(request, this::deleteTopics, responder);
             case AlterTopicConfigsRequest request -> serveGrowthRequest(request, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->

@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Postpones requests that would be refused for a reason that is about to end. Past a limit, they get that refusal. */
+/**
+ * Postpones requests that would be refused, or would place their replicas unevenly for good, for a reason that is about to end.
+ * Past a limit, they run anyway.
+ */
 final class DeferredRequests {
     private static final int MAX_REQUEST_COUNT = 1_000;
     private static final long MAX_DELAY_MS = 5_000;

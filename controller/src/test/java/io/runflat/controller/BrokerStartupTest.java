@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
+import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicDefaults;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BrokerStartupTest {
@@ -24,6 +28,22 @@ class BrokerStartupTest {
         TestBroker restarted = cluster.startBroker(1, original.directory.createCopy());
         cluster.waitUntil(restarted.serving::isDone, 200);
         assertThat(restarted.getEpoch()).isGreaterThan(original.getEpoch());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 4", "60000, 3"})
+    void placementWaitsBrieflyForAStartingBroker(long startDelayMs, int expectedLeaderCount) {
+        cluster.startBroker(4, cluster.createDirectory()).applyDelayMs = startDelayMs;
+        cluster.waitUntil(() -> cluster.getImage().brokers().containsKey(4), 200);
+        CreateTopicsRequest.Topic topic = new CreateTopicsRequest.Topic("events", 12, 3, List.of(), Map.of());
+
+        var _ = cluster.sendAsync(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false));
+        cluster.waitUntil(() -> cluster.getImage().topicsByName().containsKey("events"), 1_200);
+
+        assertThat(cluster.getImage().topicsByName().get("events").partitions().stream()
+                        .map(PartitionInfo::leader)
+                        .distinct())
+                .hasSize(expectedLeaderCount);
     }
 
     @Test

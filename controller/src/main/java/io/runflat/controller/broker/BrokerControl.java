@@ -29,6 +29,7 @@ public final class BrokerControl {
     /** Covers a crash whose connection reset went unnoticed, such as one before this term. */
     private static final long PROBE_SILENCE_MS = 500;
 
+    private static final long MAX_START_MS = 1_000;
     private static final long NORMAL_GAP_MS = 300;
     private static final long MAX_TIMEOUT_EXTENSION_MS = 8_500;
 
@@ -77,6 +78,17 @@ public final class BrokerControl {
 
     public boolean hasUnresponsiveBroker() {
         return sessions.values().stream().anyMatch(BrokerSession::isUnresponsive);
+    }
+
+    /** Returns whether a broker has just registered or resumed its heartbeats, and is about to be unfenced. */
+    public boolean hasStartingBroker() {
+        return state.getBrokers().stream().anyMatch(broker -> {
+            BrokerSession session = getSession(broker.id());
+            return broker.fenced()
+                    && !broker.shuttingDown()
+                    && !session.isExpired()
+                    && session.getLiveMs() < MAX_START_MS;
+        });
     }
 
     /** Called after the broker's registration was written. */
