@@ -56,3 +56,30 @@ round trip to followers is now the third part of the delay. The sources of a bac
 
 With that signal the same run backfilled about 95 MB/s. The p99 per second was mostly 25 to 50 ms, against about 20 ms without a backfill, and single
 seconds reached 210 ms. These are single runs. Without live traffic, 300 small partitions were copied at 172 MB/s and 24 larger ones at 120 MB/s.
+
+## Busy machines
+
+On twelve brokers at 12,500 led messages/s each, with 70% of their cores in use, the limit stayed near its minimum. Permanent substitutes copied at 8 to 47 MB/s, and
+a wiped broker at 30 MB/s, mostly with the reason `event_loop_delay`. At 8 MB/s, a lost broker of 19 TB would take over four days to replace.
+
+A build that ignored the controller and recorded its samples showed why. Without background work the delay was 2 to 6 ms, and its average over 2 s varied by a third. The
+baseline follows the low points, so the allowed quarter was exceeded all the time. The threshold was absolute too: one pause of 20 ms filled it. The true
+cost for the receiver was about 1.5 ms at 40 MB/s and 3 ms at 80. At a fixed 160 MB/s, the p99 rose from 55 to 140 ms, and a source was demoted as unreachable.
+
+The samples of eleven brokers were then replayed through a model of the controller, in which each MB/s adds 1% to the delay.
+
+| Allowed share of the baseline | Threshold | Baseline falls | Median rate, MB/s | Lowest |
+|---|---|---|---|---|
+| 25% | 0.2 ms × s | Quickly | 18 | 10 |
+| 50% | The same | Quickly | 45 | 26 |
+| 25% | 0.25 s × the allowed delay | Quickly | 19 | 13 |
+| **50%** | **The same** | **Quickly** | 57 | 36 |
+| 50% | The same | Slowly for its last fifth | 66 | 42 |
+| 50% | 0.5 s × the allowed delay | Quickly | 68 | 51 |
+| 100% | 0.25 s × the allowed delay | Quickly | 109 | 80 |
+
+The chosen row has no new state, and is the old controller wherever the baseline is below 1.6 ms, so quiet machines and the model volumes behave as before. A longer threshold
+would miss single pauses of a capped volume, and 100% would double the latency. The sample's bound now rises with the baseline, since a target near 10 ms could never be exceeded, and
+a stall no longer raises the baseline. With it the wiped broker copied at 74 MB/s, and the p99 per second stayed at 55 to 90 ms. [Today's figures](../docs/substitutes.md#measurements) have more runs.
+
+Learning the threshold from false alarms at the minimum rate was considered and not built: it needs a decay time, and a backfill of hours would have to sink to the minimum to learn.

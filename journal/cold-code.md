@@ -52,4 +52,4 @@ Cells give the median and the range. Latencies are the p99 in ms of led partitio
 ## `HandoverPacer`
 
 No pair shows a gain from it, here or [at full load](substitute-latency.md#first-handover). It stays for now, because in both a larger delay
-would hide the 15 to 45 ms that it once saved, and part of that was in the clients' cold code, which no cache of the brokers helps.
+would hide the 15 to 45 ms that it once saved, and part of that was in the clients' cold code, which no cache of the brokers helps. A [later comparison](substitute-latency.md#graceful-stop) did show a gain, and the class is now `StepPacer`.

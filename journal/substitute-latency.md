@@ -54,7 +54,7 @@ In these runs substitutes made the handover several times worse, and the latency
 
 ### Deoptimization and CPU headroom
 
-**No variant gained clearly, so the code is unchanged and the target of 50 ms is still missed.** The build was `b125744`, with data in memory.
+**No variant gained clearly on this busy machine**; A and C were [adopted later](#graceful-stop). The build was `b125744`, with data in memory.
 Test suites shared the machine, and the generator reported in every run that it may have been the limit.
 
 ```sh
@@ -94,9 +94,58 @@ but their share of the latency was not isolated, and per-thread CPU was not samp
 - A must also be set when the cache is created. It changes `TypeProfileLevel`, and the JVM then rejects a cache that was created without it.
 - `-Xlog:deoptimization=debug:file=deopt-%p.log:uptime` lists the deoptimizations.
 
+## Graceful stop
+
+**Two changes took a stall at a graceful stop from 117 to 192 ms to about 45.** Each run below had 6 brokers of 2 cores at 60,000 messages/s:
+
+```sh
+bin/runflat bench run --cpus 0-31 --brokers 6 --partitions 600 --rate 60000 --group-members 2 --skip-read-back --warm-up 35s --duration 5s \
+  --fault stop,node=2,at=1s,for=1s --fault stall,node=5,at=1s,for=2s
+```
+
+| Variant | p99 of the worst class in the stall, ms | Kept |
+|---|---|---|
+| A and C: no type speculation, initialized classes | 91, 71 | Yes |
+| Those, with all handovers at once | 125, 98 | No |
+| Those, with the handovers 2 s later | 95, 69 | No |
+| Those, with each shard pinned to a core and C2 at nice 5 | 66, 67 | No |
+| **Those, with substitutes opened in doubling steps of 100 ms** | 45, 46 | Yes |
+| The same with steps of 200 ms, starting after 400 ms | 44, 64 | No |
+| The same with steps of 100 ms, starting after 2 s | 29, 24; then 92 and 47 after the stall | No |
+
+- **A and C alone removed the deoptimizations**: 1 per broker in a stop, a return and a wipe, against 14 to 20 in a stop and a return before, counted on four
+  brokers at 8,000 messages/s. The last one is Netty's first end of a stream. A stall at the return then gave 50, 48 and 33 ms after a warm-up of 25 s,
+  but one at the stop still 172, 106 and 212. A direct comparison with the older build failed, because the host was contended.
+- **The wrong guess was that the handovers cause the rest.** Moved 2 s later, they cost 17 to 19 ms in their second, and the spike stayed. Moved by itself, the start
+  of the substitutes took the spike along. A profile showed no single cost: image application, decoding, opening and skipping, all in interpreted code.
+  So there was nothing to make cheap, and the steps give the JIT compiler time instead. They delay the protection after a crash by at most 700 ms.
+- The steps of the handovers do gain, which earlier comparisons could not show.
+- **C2 crowds the shards onto one core.** While it compiles, it keeps 70 to 100% of a core, and the two shards together wait for 70 to 110% of the time, against
+  20% otherwise. At nice 12 it still does, although the stop gave 58, 64 and 87 ms after the short warm-up. With pinned shards it gets 40%, and they wait 35%.
+  That is not in the product: a lower priority cannot be raised again without privileges when a cold broker is saturated, and pinning was not tried on shared cores.
+- The first version of the steps used the monotonic clock, whose origin may be negative, with a start value of 0. Eight of 500 simulator seeds then never opened a substitute.
+
+## Stalls after a kill on sixty brokers
+
+[One run on the fleet](../docs/fleet.md#a-lost-broker) had stalls that were not hidden. **That did not recur on twelve brokers, and the cause is not established.**
+They had 4 cores and 100 led partitions each. Three runs of `43dbb9b` and one later build, at 12,500 and 18,300 led messages/s per broker, had 16 stalls of a killed broker's
+neighbor. Their worst second had a p99 of 132 ms on the median shard, against 50 to 100 without a stall. Every replica had a substitute within a second, also while a second broker was demoted.
+
+The fleet's records per second do not fit missing substitutes either, which cost 2 s from the start of a stall:
+
+- The first stall cost most shards 0.7 to 1.0 s, so commits stopped only in its second half.
+- Latency rose 2 s before the second stall, and stayed at 0.3 to 0.7 s for 5 s after it.
+- That broker's disk was degraded during the later stalls, so it led nothing, and they prove nothing.
+
+So that broker or one of its peers was slow by itself. That build also let a paced checkpoint lower the WAL's rate limit, which fits a disk that does not
+drain its backlog. The brokers' counters were not kept.
+
 ## Rebuild
 
-There is no valid figure. One run each of `b0e411b` had a wipe with a 2 GiB backlog, but the machine's CPUs waited 475 and 207 s for the host
+Three runs of `43dbb9b` gave 61 and 52 ms in two stalls while the CPUs waited 93 s for the host, 20 and 20 at 22 s, and 28 and 88 at 7 s. In that last stall the p50 was
+25 to 35 ms for 3 s. [Today's figures](../docs/substitutes.md#measurements) are from after the changes above.
+
+Earlier builds had no valid figure. One run each of `b0e411b` had a wipe with a 2 GiB backlog, but the machine's CPUs waited 475 and 207 s for the host
 in 110 s. A stall 3 s after the empty broker was serving gave 46 ms on six brokers and 58 on three, and later stalls 146 and 88. So the wiped
 broker did count for commits by then, also without a spare broker. On six brokers, a disk that had just ended a 2 s stall was marked degraded.
 
