@@ -2,6 +2,7 @@ package io.runflat.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.Endpoint;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
@@ -55,6 +56,23 @@ class TopicRecreationTest {
         cluster.send(deletion);
         cluster.waitUntil(cluster.sendAsync(CREATION)::isDone, 100);
         assertThat(cluster.getImage().topicsByName()).containsKey("topic");
+    }
+
+    @Test
+    void resetProbeDoesNotReleaseTheName() {
+        Endpoint controller = TestCluster.VOTERS.get(TestCluster.FIRST_CONTROLLER);
+        for (int brokerId : List.of(1, 2)) {
+            cluster.network.blockLink(cluster.getBroker(brokerId).endpoint, controller);
+            cluster.network.blockLink(controller, cluster.getBroker(brokerId).endpoint);
+        }
+        // The first reset ends the heartbeat connections, which starts the probes.
+        cluster.network.resetConnections(controller, 1);
+        cluster.scheduler.runForMs(20);
+        cluster.network.resetConnections(controller, 1);
+        cluster.waitUntil(() -> cluster.isFenced(1) && cluster.isFenced(2), 50);
+
+        assertThat(cluster.send(deletion).outcomes()).allMatch(Outcome::isSuccess);
+        assertCreationIsRefused();
     }
 
     @Test

@@ -133,7 +133,7 @@ public final class TopicTombstones {
     /** A broker that has ended or was unregistered serves nothing before it has applied a newer registration. */
     private long getAppliedVersion(int brokerId) {
         return state.findBroker(brokerId) == null
-                        || brokers.getSession(brokerId).hasProcessEnded()
+                        || brokers.getSession(brokerId).hasProcessCertainlyEnded()
                 ? Long.MAX_VALUE
                 : brokers.getSession(brokerId).getAppliedVersion();
     }

@@ -145,9 +145,9 @@ public final class BrokerControl {
     public void probeBroker(int brokerId) {
         BrokerSession session = sessions.get(brokerId);
         if (session != null && !session.hasProcessEnded()) {
-            prober.startProbe(state.getRegistration(brokerId), () -> {
+            prober.startProbe(state.getRegistration(brokerId), isCertain -> {
                 CodeProbes.recordHit("controller.fenced_by_probe");
-                session.markProcessEnded();
+                session.markProcessEnded(isCertain);
                 expireSession(brokerId, "its process has ended");
             });
         }

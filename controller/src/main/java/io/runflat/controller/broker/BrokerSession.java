@@ -29,6 +29,7 @@ public final class BrokerSession {
     private @Nullable HealthReport healthReport;
     private boolean expired;
     private boolean processEnded;
+    private boolean endCertain;
     private long silenceMs;
     private long peakGapMs;
     private long liveMs;
@@ -48,6 +49,7 @@ public final class BrokerSession {
         absent = false;
         healthReport = status.health();
         processEnded = false;
+        endCertain = false;
         appliedVersion = Math.max(appliedVersion, status.appliedVersion());
         for (DirectoryStatus directory : status.directories()) {
             durableSequences.merge(directory.id(), directory.durableSequence(), Math::max);
@@ -76,13 +78,19 @@ public final class BrokerSession {
         return expired;
     }
 
-    void markProcessEnded() {
+    void markProcessEnded(boolean isCertain) {
+        endCertain = isCertain;
         processEnded = true;
     }
 
     /** Returns whether a probe has shown that the broker is not merely unreachable. */
-    public boolean hasProcessEnded() {
+    boolean hasProcessEnded() {
         return processEnded;
+    }
+
+    /** Excludes a probe that was only reset. The broker then holds no read lease. */
+    public boolean hasProcessCertainlyEnded() {
+        return endCertain;
     }
 
     /** Returns whether the broker is silent although its sockets may be open, so that clients may still wait for it. */
