@@ -101,8 +101,8 @@ librdkafka producer's [first batch](sequence-gaps.md). Instead no producer expir
 
 A stopping broker forwarded batches for 200 ms after its handover and then closed its sockets. A Java producer that had not written to a partition in
 that time still knew the old leader. If two of its batches crossed the close in transit, it retried them in reverse order. The simulator exempted that
-case, and without the exemption 1 of 600 `HANDOVERS` seeds failed.
+case, and without the exemption 1 of 3,000 `HANDOVERS` seeds fails, once the model waits for the handshake as the real client does.
 
 No longer period helps, since an idle producer refreshes its metadata only every 5 minutes, and the close can cross a request at any time. Now the broker
 closes only its output, and processes requests until the client has closed its end. The client sees the same disconnect, but its batches are already
-with the new leader, which recognizes the retries. The exemption is gone.
+with the new leader, which recognizes the retries. The exemption is gone, and 6,000 seeds pass. `GracefulStopIT` shows it on real sockets.

@@ -10,7 +10,7 @@ reasoning; the chosen ones have tests on simulated time.
 
 A reset heartbeat connection alone is not proof: a broker also closes a connection that has fallen silent. A successful
 connect is no proof of life either, because the kernel accepts for a paused process, and a successor may own the port. So
-the probe asks for the incarnation ID. Refusal, reset or another ID means that the process has ended; silence is left to
+the probe asks for the incarnation ID. Refusal, reset or another ID fences it, though [a reset is no proof](simulation-at-scale.md#later-runs); silence is left to
 the timeout. In one run with real processes, the fencing was logged 56 ms after `kill -9`.
 
 The same probe settles a registration that meets a live session. The first idea was to let a registration with the same

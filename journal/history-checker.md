@@ -51,3 +51,13 @@ only. `GeneratorHeap` now sets the option from the load.
   taken as part of the name, so the device was left attached. Sizes are now rounded and only the last line is used.
 - A send that waited 9 s for metadata during a power loss of all nodes was blamed on the generator, because only waits for
   buffer space counted as backpressure. Metadata waits now count too.
+
+## A tail group that falls behind retention
+
+An overloaded shard counted 332 violations and was ended before it named them. Violations are now printed when they occur. A consumer that was
+slowed on purpose, with a retention of 3 s, reproduced the likely cause: it is reset to the log start, which looks like any other gap.
+
+Accepting gaps below the final log start, as the read-back does, would accept nearly every gap of a long run. So a gap is `EXPIRED_UNREAD` only if the broker
+confirms the deletion at once, and no skipped record is known to have been sent within `retention.ms`. It still fails the run, because the latency would omit those records.
+In the reproduction all 40 gaps were of that kind. The age counts from the send, so time in the producer's buffer makes a record look older than it is.
+If the last records of a partition expire unread, the group never drains, which is still reported as `UNAVAILABLE`.

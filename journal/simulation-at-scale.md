@@ -53,10 +53,40 @@ The third rule came from reading, not from a seed: a follower outside the ISR ca
 
 One check became stricter: any declared loss now fails a run, even if nobody reads there.
 
-## Open
+## Seed 50978: a start-up that never became fully replicated
 
-Seed 50978 of run 5 never reaches full replication before its faults begin. Its brokers have 128 KiB of log memory for 24 partitions.
-Writes succeed at a steady rate for the 60 s, but followers skip 1,653 times. That looks like overload, and was not traced further.
+Its brokers have 128 KiB of log memory for 36 partitions, and its followers skipped 1,653 times in 60 s. The first guess was a livelock of tail
+join: a follower outside the ISR gets half the memory, is suspended, skips, and each skip restarts its readmission delay and adds a range to backfill.
+That loop exists, but no change to it ended the failure. Each row is 30 or 40 s of that seed, and where a range is given, three perturbations of its load.
+
+| Change | Mean partitions not fully replicated, of 36 | Skips |
+|---|---|---|
+| None | 8 to 15 | 696 to 927 |
+| No restart of the readmission delay | 18 | |
+| The full memory limit outside the ISR | 16 | |
+| No skip before the readmission is due | 19 | 2,355 |
+| No pacing of flushes | 19 | 2,284 |
+| Skip only after the timeout, not by size | 9 to 17 | 225 to 868 |
+| Flush when memory passes its target, not at the next tick | 8 to 15 | 616 to 1,567 |
+| The last two together | 4 to 7 | 111 to 152 |
+| Those two and no restart of the delay | 2 to 10 | 42 to 207 |
+
+With the clients paused for 7 s the cluster became healthy, and it fell apart again when they resumed. So it was not stuck, but overloaded. Yet five other
+seeds with the same configuration and load stayed healthy, one after a brief lapse. The difference was the placement. The topics were created in the 4 ms in which only one or two of five
+registered brokers were unfenced. So broker 3 got a replica of all 36 partitions instead of about 22, and every leader of one topic, for good. With that placement it
+sustained 63% of the load, and 80% only at times.
+
+A creation now waits up to 1 s for a broker that has registered and is not yet unfenced. None of the changes in the table was kept: at production sizes, memory holds seconds of
+writes and not one tick, and a skip needs 4 MiB or 1 s. A broker that really cannot carry its replicas still stays out of sync until they are moved.
+
+## Later runs
+
+| Symptom | Seeds | Cause | Fix |
+|---|---|---|---|
+| No progress while a broker was isolated | 2 in 100 | The simulated socket missed a reset that bypasses the pipeline | The simulator closes it |
+| A Java producer was reordered at a graceful stop | 1 in 1,000 of `HANDOVERS` | Mostly the model, which sent batches before the handshake, so also to a stopped broker | It waits for ApiVersions, as the stock producers do |
+| A broker served a deleted topic beside its successor | 1 in 50,000 | The network reset a probe of a running broker, which counted as proof that its process had ended | A reset still fences at once. Only a refusal or another incarnation releases a name, so a reset probe repeats |
+| A replaced leader's high watermark | 1 in 50,000 | The check found no later epoch, because the topic had been deleted | It takes that epoch from the records |
 
 ## From reading the code
 
