@@ -13,6 +13,10 @@ from fault_schedule import BROKER_IDS
 
 SOCKET_TIMEOUT_S = 3
 MAX_FOLLOWER_READ_DELAY_S = 30
+# A longer delay passes only if the partition was unavailable for all of it but this time.
+MAX_DELAY_BESIDES_OUTAGES_S = 10
+# Every partition gets several records per second, so it was unavailable if tail-fast read none for this long.
+MIN_PARTITION_OUTAGE_S = 5
 # Covers the offset between the machines' clocks, and the polling of the fault control file.
 CLOCK_MARGIN_S = 0.2
 FAULTS_WITHOUT_WRITES = {"down", "pause", "stall", "stall-all", "io-error"}
@@ -71,6 +75,7 @@ class HistoryChecker:
         self.positions = {}
         self.end_offsets = []
         self.leader_read_times = {}
+        self.partition_outages = defaultdict(list)
         # Substitutes and reassignments can put a replica on any broker.
         self.outages = find_outages(node_events, len(BROKER_IDS) - 1)
 
@@ -188,23 +193,34 @@ class HistoryChecker:
     def check_tail_consumer(self, path):
         """A consumer with a rack must also keep up with tail-fast, which has the same timeouts and is checked first."""
         next_offsets = dict.fromkeys(range(len(self.end_offsets)), 0)
-        is_reference, has_rack, last_stall_times = path.stem == "tail-fast", "rack" in path.stem, {}
+        last_read_times, last_stall_times = {}, {}
         for kind, event_time, fields in self.read_history(path):
             if kind != "read":
                 continue
             self.check_read(path, event_time, fields, next_offsets)
             record_id, partition, offset = fields
-            if is_reference:
+            if path.stem == "tail-fast":
                 self.leader_read_times[record_id] = event_time
-            elif (
-                has_rack
-                and (delay_s := event_time - self.leader_read_times.get(record_id, event_time))
-                > MAX_FOLLOWER_READ_DELAY_S
-            ):
+                if event_time - last_read_times.get(partition, event_time) >= MIN_PARTITION_OUTAGE_S:
+                    self.partition_outages[partition].append((last_read_times[partition], event_time))
+                last_read_times[partition] = event_time
+            elif "rack" in path.stem and self.is_stalled(partition, self.leader_read_times.get(record_id), event_time):
                 if event_time > last_stall_times.get(partition, 0) + MAX_FOLLOWER_READ_DELAY_S:
+                    delay_s = event_time - self.leader_read_times[record_id]
                     self.report_violation("STALLED_CONSUMER", path.stem, event_time, partition, offset, delay_s)
                 last_stall_times[partition] = event_time
         self.check_reached_end(path, next_offsets)
+
+    def is_stalled(self, partition, leader_read_time, read_time):
+        if leader_read_time is None or read_time - leader_read_time <= MAX_FOLLOWER_READ_DELAY_S:
+            return False
+        outage_s = sum(
+            max(0, min(end_time, read_time) - max(start_time, leader_read_time))
+            for start_time, end_time in self.partition_outages[partition]
+        )
+        is_explained = read_time - leader_read_time - outage_s <= MAX_DELAY_BESIDES_OUTAGES_S
+        self.counts["follower reads delayed by an unavailable partition"] += is_explained
+        return not is_explained
 
     def check_replay_consumer(self, path):
         next_offsets = {}

@@ -145,6 +145,18 @@ class HistoryCheckerTest(unittest.TestCase):
         histories = {**build_histories(), "tail-fast": reads, "tail-rack-1": late_reads}
         self.assertEqual(find_violations(histories), {"STALLED_CONSUMER"})
 
+    def test_accepts_a_follower_delay_only_if_the_partition_was_unavailable(self):
+        def build_timed_reads(times):
+            return [["read", read_time, *read[2:]] for read_time, read in zip(times, build_reads([0, 1, 2]))]
+
+        for leader_read_times, expected in [([12, 43, 43], set()), ([12, 32, 33], {"STALLED_CONSUMER"})]:
+            histories = {
+                **build_histories(),
+                "tail-fast": build_timed_reads(leader_read_times),
+                "tail-rack-1": build_timed_reads([44, 44, 44]),
+            }
+            self.assertEqual(find_violations(histories), expected)
+
     def test_detects_retention_that_never_deletes(self):
         self.assertEqual(find_violations({**build_histories(), "retention-poller": []}), {"NO_DELETION"})
 
