@@ -2,12 +2,36 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A leader that may have been replaced must not serve reads: its topic may have been deleted and recreated. */
 class LeadershipConfirmationTest {
     private final TestCluster cluster = new TestCluster();
     private final TestBroker leader = cluster.getBroker(1);
+
+    @Test
+    void offsetIsOutOfRangeOnlyAfterARoundTrip() {
+        TestBroker first = cluster.getBroker(1);
+        cluster.scheduler.runForMs(10);
+        assertThat(confirmOutOfRange(first)).isFalse();
+        assertThat(confirmOutOfRange(first)).isTrue();
+
+        cluster.isolate(1);
+        cluster.electLeader(2, List.of(2, 3), 2, 3);
+        cluster.commitValues(1, 2);
+        assertThat(first.getPartition().isLeadershipConfirmed()).isTrue();
+        assertThat(confirmOutOfRange(first)).isFalse();
+        assertThat(confirmOutOfRange(first)).isFalse();
+    }
+
+    private boolean confirmOutOfRange(TestBroker broker) {
+        AtomicBoolean result = new AtomicBoolean();
+        broker.execute(() -> result.set(broker.getPartition().confirmOutOfRange(2)));
+        cluster.scheduler.runForMs(20);
+        return result.get();
+    }
 
     @Test
     void idleIsrConfirmsTheLeaderWithoutAController() {

@@ -84,7 +84,12 @@ final class PartitionReader implements BatchSink {
             return Result.FAILED;
         }
         if (markerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
-            return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
+            if (replica.confirmOutOfRange(partition.getReadOffset())) {
+                return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
+            }
+            CodeProbes.recordHit("kafka.fetch_above_end_unconfirmed");
+            partition.markUnverified();
+            return Result.COMPLETE;
         }
         int followerId =
                 partition.getRecordBytes() == 0 ? rackRouter.selectFollower(shard, replica) : PartitionInfo.NO_BROKER;

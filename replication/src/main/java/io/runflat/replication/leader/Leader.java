@@ -40,6 +40,7 @@ public final class Leader implements OutboundStream.Listener {
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
     private final InheritedBatches inheritedBatches;
+    private final OutOfRangeChecks outOfRangeChecks;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
 
@@ -64,6 +65,7 @@ public final class Leader implements OutboundStream.Listener {
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
         this.inheritedBatches = new InheritedBatches(replica);
+        this.outOfRangeChecks = new OutOfRangeChecks(replica, this::confirmAfter);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
@@ -90,6 +92,11 @@ public final class Leader implements OutboundStream.Listener {
     /** See {@link io.runflat.replication.Partition#confirmLeadershipAfter}. */
     public boolean confirmAfter(long timeNanos) {
         return isConfirmed() && (streams.requireFollowersAfter(timeNanos) || shard.hasLeaseFromAfter(timeNanos));
+    }
+
+    /** See {@link io.runflat.replication.Partition#confirmOutOfRange}. */
+    public boolean confirmOutOfRange(long offset) {
+        return outOfRangeChecks.confirmOffset(offset);
     }
 
     /** See {@link io.runflat.replication.Partition#delegateReads}. */
