@@ -96,6 +96,16 @@ class ProduceTest extends ProduceFixture {
     }
 
     @Test
+    void isolatedBrokerClosesTheConnectionOfAClientWithoutASoftwareName() {
+        broker.isolated = true;
+
+        client.sendRequest(createProduce(topic, createBatch(10)), 7);
+
+        assertThat(client.isClosedWithin(10)).isTrue();
+        assertThat(partition.getHighWatermark()).isZero();
+    }
+
+    @Test
     void sendsNoResponseWithoutAcksAndClosesOnError() {
         client.sendWithoutResponse(createProduce(topic, createBatch(1)).setAcks((short) 0), 13);
         assertThat(sendProduce(createProduce(topic, createBatch(1)).setAcks((short) 1), 13)

@@ -7,6 +7,7 @@ import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.network.InFlightRequest;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.replication.Shards;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -29,6 +30,14 @@ public final class ProduceApi implements ApiFamily {
 
     private void handleRequest(ProduceRequestData request, RequestContext context) {
         InFlightRequest inFlight = (InFlightRequest) context;
+        if (shards.isIsolated()
+                && !ClientSoftware.hasName(inFlight.getConnection().getChannel())) {
+            // KafkaJS and kafka-python reconnect without ApiVersions. After an error response they would ask for
+            // metadata on this connection.
+            inFlight.releaseFrame();
+            inFlight.closeConnection("this broker is cut off from the controllers, so another one must lead");
+            return;
+        }
         Attribute<ProducePipeline> pipeline =
                 inFlight.getConnection().getChannel().attr(PIPELINE);
         if (pipeline.get() == null) {

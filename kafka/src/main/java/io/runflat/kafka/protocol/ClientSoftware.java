@@ -15,7 +15,13 @@ public enum ClientSoftware {
     private static final AttributeKey<ClientSoftware> KEY = AttributeKey.valueOf(ClientSoftware.class, "software");
 
     public static void recordName(Channel channel, String softwareName) {
-        channel.attr(KEY).set(classifyName(softwareName));
+        if (!softwareName.isEmpty()) {
+            channel.attr(KEY).set(classifyName(softwareName));
+        }
+    }
+
+    public static boolean hasName(Channel channel) {
+        return channel.attr(KEY).get() != null;
     }
 
     /** Thread-safe. */
