@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.local.cluster.LocalCluster;
-import io.runflat.local.cluster.Node;
 import java.io.DataInputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,7 +40,8 @@ class GracefulStopIT {
             List<byte[]> requests = List.of(encodeProduce("second"), encodeProduce("third"));
 
             CompletableFuture<Boolean> stopped;
-            try (Socket socket = new Socket(Node.HOST, cluster.getNode(1).port())) {
+            try (Socket socket = new Socket(
+                    InetAddress.getLoopbackAddress(), cluster.getNode(1).port())) {
                 var handshake = new ApiVersionsRequestData()
                         .setClientSoftwareName("apache-kafka-java")
                         .setClientSoftwareVersion("4.4.0");
