@@ -82,14 +82,16 @@ noticed, so `ModuleOrderTest` now rejects class cycles in the three largest pack
 
 ### An isolated broker and stock clients
 
-The refusal at ApiVersions had run only against the simulator's models of the clients. Running stock clients through it found two faults.
+The refusal at ApiVersions had run only against the simulator's models of the clients. Running stock clients through it found three faults.
 
 | Client | Fault | Cause | Fix |
 |---|---|---|---|
 | librdkafka 2.14 consumer | 24 gaps of 5 to 48 s | Each `NOT_LEADER_OR_FOLLOWER` had a leader hint from the outdated image, naming the broker itself. The client's debug log shows it applying the hint every 500 ms and sending no Metadata request | No hint while isolated, and none that is not newer than the fetcher's epoch. The same run then had no gap above 3.5 s |
 | KafkaJS 2.2.4 | A new client failed if its first bootstrap address was the isolated broker | It treats a closed Metadata request as fatal, and moves to the next address only after a socket error | Its ApiVersions request, the only one in version 2 among current clients, gets a TCP reset |
+| KafkaJS 2.2.4 | A running producer of a topic with one partition failed after its five retries: 3 of 3 whose leader was isolated | It reconnects without ApiVersions, so the isolated broker was always its one open connection for Metadata | A Produce request closes a connection that has sent no software name. Then 0 of 3 failed. The client picks the next broker at random, so six bad picks in a row remain possible |
 
-Each run isolated one of three brokers six times, beside 12 producers and 12 consumers. The Java client, kafka-python and Sarama 1.22 needed no change.
+The librdkafka runs isolated one of three brokers six times, beside 12 producers and 12 consumers. The Java client and Sarama 1.22 needed no change, and kafka-python showed no fault.
+The first version of the test missed the third fault, because a producer with several partitions usually has another open connection.
 
 ### Caveats that stay
 
