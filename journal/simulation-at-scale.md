@@ -86,6 +86,7 @@ writes and not one tick, and a skip needs 4 MiB or 1 s. A broker that really can
 | No progress while a broker was isolated | 2 in 100 | The simulated socket missed a reset that bypasses the pipeline | The simulator closes it |
 | A Java producer was reordered at a graceful stop | 1 in 1,000 of `HANDOVERS` | Mostly the model, which sent batches before the handshake, so also to a stopped broker | It waits for ApiVersions, as the stock producers do |
 | A broker served a deleted topic beside its successor | 1 in 50,000 | The network reset a probe of a running broker, which counted as proof that its process had ended | A reset still fences at once. Only a refusal or another incarnation releases a name, so a reset probe repeats |
+| A consumer was reset by `OFFSET_OUT_OF_RANGE` | 1 in 50,000 | It had read further on the successor, and stale metadata sent it back to a replaced leader with a lease | That error waits for a round trip to the followers, like ListOffsets |
 | A replaced leader's high watermark | 1 in 50,000 | The check found no later epoch, because the topic had been deleted | It takes that epoch from the records |
 
 ## From reading the code
