@@ -81,6 +81,8 @@ writes and not one tick, and a skip needs 4 MiB or 1 s. A broker that really can
 
 ## Later runs
 
+Three more runs of 50,000 seeds found these. The fourth, on `b3e85841`, passed seeds 1,001 to 51,000 and reached every required probe.
+
 | Symptom | Seeds | Cause | Fix |
 |---|---|---|---|
 | No progress while a broker was isolated | 2 in 100 | The simulated socket missed a reset that bypasses the pipeline | The simulator closes it |
