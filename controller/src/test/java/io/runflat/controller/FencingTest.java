@@ -194,6 +194,16 @@ class FencingTest {
     }
 
     @Test
+    void stoppingBrokerStaysForLeaderHintsAfterItsHandover() {
+        CompletableFuture<Void> shutdown = cluster.getBroker(1).lifecycle.shutDown(5_000);
+        cluster.waitUntil(() -> getPartition().leader() == 2, 700);
+
+        cluster.scheduler.runForMs(150);
+        assertThat(shutdown).isNotDone();
+        cluster.waitUntil(shutdown::isDone, 100);
+    }
+
+    @Test
     void returnsLeadershipToPreferredReplicaOnceItIsStableInTheIsr() {
         cluster.restartBroker(1);
         cluster.changeIsr(partitionId, 1, 2, 3);
