@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -174,11 +176,22 @@ class BrokerRecoveryIT {
         topic.waitUntilFullyReplicated();
         cluster.killNodes(List.of(2, 3));
 
-        assertThatThrownBy(() -> new JavaClients(cluster.getNode(1).getAddress())
-                        .produceValues("alone", List.of("refused"), SINGLE_ATTEMPT))
-                .hasCauseInstanceOf(NotEnoughReplicasException.class);
-
-        cluster.startAllNodes();
+        JavaClients clients = new JavaClients(cluster.getNode(1).getAddress());
+        try (Admin admin = clients.createAdmin()) {
+            // Until it knows of the failures, the leader appends the batch and reports that instead.
+            BooleanSupplier listsOneBroker = () -> admin.describeCluster()
+                            .nodes()
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .join()
+                            .size()
+                    == 1;
+            assertThat(Waits.waitUntil(JavaClients.TIMEOUT, listsOneBroker)).isTrue();
+            assertThatThrownBy(() -> clients.produceValues("alone", List.of("refused"), SINGLE_ATTEMPT))
+                    .hasCauseInstanceOf(NotEnoughReplicasException.class);
+        } finally {
+            cluster.startAllNodes();
+        }
         topic.appendValues(100, 0);
         topic.assertLogHasAcknowledgedValues();
         topic.waitUntilFullyReplicated();
