@@ -71,7 +71,8 @@ Both alternatives add 50% to the writes of brokers that have just taken 50% more
 
 The four neighbors that hold the temporary substitutes would each have to copy 4.75 TB of a 19 TB broker: 8.8 hours at
 150 MB/s. Spread over the 19 other brokers of the rack it is 1 TB each, or 1.9 hours. The six peers that have the data then
-set the pace: 3.2 TB each, or 5.9 hours at 150 MB/s. These are computed, not measured.
+set the pace: 3.2 TB each, or 5.9 hours at 150 MB/s. Those rates were assumed. [Measured ones](../docs/substitutes.md#time-to-replace-a-broker) are half as high under load,
+and give 11 to 15 hours. No scheduling can help, since each byte must be read from one of the six peers.
 
 If the lost broker returns empty, giving it its slots back would restart the copy on one broker, which takes 35 hours at that
 rate. So the replacement continues, at the cost of a later rebalance.
