@@ -112,7 +112,7 @@ public final class KafkaServer implements AutoCloseable {
                 new MetadataApis(config, shards, adminChannel, memory.getBudget(ClientMemory.Pool.METADATA_CACHE)),
                 new ProduceApi(shards),
                 producerIds,
-                new FetchApi(shards),
+                new FetchApi(config.brokerId(), shards),
                 new ListOffsetsApi(shards, memory.getBudget(ClientMemory.Pool.LOOKUPS)),
                 new LogRangeApis(shards),
                 new TopicApis(config.topicDefaults(), shards, adminChannel),

@@ -316,6 +316,20 @@ class FetchTest {
         assertThat(fetchFromRack("a", 0).currentLeader().leaderId()).isEqualTo(-1);
     }
 
+    @Test
+    void redirectsAClientWithARackToTheLeaderThatItKnows() {
+        broker.setLeader(topic, 0, 3, TestBroker.LEADER_EPOCH);
+        FetchPartition position = createPosition(0, 0).setCurrentLeaderEpoch(TestBroker.LEADER_EPOCH);
+        FetchRequestData request = createFetch(topic, position).setRackId("a");
+
+        PartitionData result = sendFetch(request, 18).getFirst();
+        assertThat(getError(result)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(result.preferredReadReplica()).isEqualTo(3);
+
+        broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH + 1);
+        assertThat(sendFetch(request, 18).getFirst().preferredReadReplica()).isEqualTo(-1);
+    }
+
     private PartitionData fetchFromRack(String rack, long offset) {
         return sendFetch(createFetch(topic, createPosition(0, offset)).setRackId(rack), 18)
                 .getFirst();

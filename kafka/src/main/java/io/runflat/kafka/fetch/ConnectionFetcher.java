@@ -30,6 +30,7 @@ final class ConnectionFetcher {
 
     private final ClientConnection connection;
     private final EventLoop loop;
+    private final int brokerId;
     private final Shards shards;
     private final MemoryBudget sessionMemory;
     private final MemoryBudget responseMemory;
@@ -44,9 +45,10 @@ final class ConnectionFetcher {
     private @Nullable ScheduledTask timer;
     private long timerDeadlineMs;
 
-    ConnectionFetcher(ClientConnection connection, Shards shards) {
+    ConnectionFetcher(ClientConnection connection, int brokerId, Shards shards) {
         this.connection = connection;
         this.loop = connection.getShard().getLoop();
+        this.brokerId = brokerId;
         this.shards = shards;
         this.sessionMemory = connection.getMemory().getBudget(ClientMemory.Pool.FETCH_SESSIONS);
         this.responseMemory = connection.getMemory().getBudget(ClientMemory.Pool.RESPONSES);
@@ -105,7 +107,7 @@ final class ConnectionFetcher {
         // A response within one second of the quota keeps each pause short.
         long quota = connection.getSession().getQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, request.getClientId());
         data.setMaxBytes((int) Math.min(data.maxBytes(), quota));
-        FetchResponseBuilder response = new FetchResponseBuilder(request, shards, sessionId, incremental);
+        FetchResponseBuilder response = new FetchResponseBuilder(request, brokerId, shards, sessionId, incremental);
         startOperation(new FetchOperation(data, current, response, connection, responseMemory), data);
     }
 

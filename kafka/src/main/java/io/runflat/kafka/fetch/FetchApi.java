@@ -15,9 +15,11 @@ import org.apache.kafka.common.protocol.ApiKeys;
 public final class FetchApi implements ApiFamily {
     private static final AttributeKey<ConnectionFetcher> FETCHER = AttributeKey.valueOf(FetchApi.class, "fetcher");
 
+    private final int brokerId;
     private final Shards shards;
 
-    public FetchApi(Shards shards) {
+    public FetchApi(int brokerId, Shards shards) {
+        this.brokerId = brokerId;
         this.shards = shards;
     }
 
@@ -31,7 +33,7 @@ public final class FetchApi implements ApiFamily {
         InFlightRequest inFlight = (InFlightRequest) context;
         Channel channel = inFlight.getConnection().getChannel();
         if (!channel.hasAttr(FETCHER)) {
-            ConnectionFetcher fetcher = new ConnectionFetcher(inFlight.getConnection(), shards);
+            ConnectionFetcher fetcher = new ConnectionFetcher(inFlight.getConnection(), brokerId, shards);
             channel.attr(FETCHER).set(fetcher);
             channel.closeFuture().addListener(_ -> context.getLoop().execute(fetcher::closeSession));
         }

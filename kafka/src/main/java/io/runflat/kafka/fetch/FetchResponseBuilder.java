@@ -23,13 +23,15 @@ final class FetchResponseBuilder {
     private static final int MIN_HINT_VERSION = 16;
 
     private final InFlightRequest context;
+    private final int brokerId;
     private final Shards shards;
     private final boolean incremental;
     private final FetchResponseData response = new FetchResponseData();
     private final Map<TopicReference, FetchableTopicResponse> topics = new HashMap<>();
 
-    FetchResponseBuilder(InFlightRequest context, Shards shards, int sessionId, boolean incremental) {
+    FetchResponseBuilder(InFlightRequest context, int brokerId, Shards shards, int sessionId, boolean incremental) {
         this.context = context;
+        this.brokerId = brokerId;
         this.shards = shards;
         this.incremental = incremental;
         response.setSessionId(sessionId);
@@ -100,13 +102,21 @@ final class FetchResponseBuilder {
         if (data.errorCode() == Errors.KAFKA_STORAGE_ERROR.code() && context.getVersion() < MIN_STORAGE_ERROR_VERSION) {
             data.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         }
+        LeaderHint hint =
+                LeaderHint.findHint(shards, partition.getPartitionId(), data.errorCode(), context.getListenerName());
         if (!clientRack.isEmpty()) {
             // After an error from a follower, librdkafka 2.14 moves the partition back to the old leader. A hint in the
             // same response races with that move and can leave the partition there until the next election.
+            // A Metadata response can do the same. The client then knows the leader but ignores this error, so only a
+            // preferred replica, which it handles before the error, moves it there.
+            if (hint != null
+                    && hint.leaderEpoch() == partition.getPosition().currentLeaderEpoch()
+                    && data.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                    && hint.leader().id() != brokerId) {
+                data.setPreferredReadReplica(hint.leader().id());
+            }
             return;
         }
-        LeaderHint hint =
-                LeaderHint.findHint(shards, partition.getPartitionId(), data.errorCode(), context.getListenerName());
         if (hint == null
                 || hint.leaderEpoch() <= partition.getPosition().currentLeaderEpoch()
                 || context.getVersion() < MIN_HINT_VERSION) {
