@@ -129,7 +129,7 @@ retention wait for the followers would close the remaining round trip, but would
 
 ## Four cores per broker
 
-[Sixty brokers](../docs/fleet.md) has these runs; those with 2 cores, Kafka and replays are in `git show fe0454a:docs/fleet.md`. The builds alternated, and the current one
+These runs are in `git show 43dbb9b:docs/fleet.md`, with follower reads and compacted topics; those with 2 cores and Kafka are in `git show fe0454a:docs/fleet.md`. The builds alternated, and the current one
 went first at each rate. It used 9 to 14% less CPU and had no better p99.
 
 - **1.5 M messages/s is worse than on 0.1.0** in the one pair of runs. Disks that stall by themselves are now marked degraded and get substitutes, which adds
@@ -141,3 +141,16 @@ went first at each rate. It used 9 to 14% less CPU and had no better p99.
 - In the run with a lost broker, the disk that stalled every 12 s stayed degraded for 44 s. That exceeded the shortened grace period, so its replicas began to be replaced as well. The default is 30 minutes.
 - At 750,000 messages/s, the stalls after a kill were not hidden, and at 300,000 they were, so the substitutes are placed correctly at this size. At the higher rate the stalled disk
   needed over 2.5 s more to write its backlog of 174 MB. A second slow disk in the same replica sets is the suspect. The lower rate's run lost another broker's machine, and gave no verdict.
+
+## After the WAL's rate limit was fixed
+
+The regression at 1.5 M messages/s and the disks that "stalled by themselves" were [the WAL's rate limit](wal-rate-limit.md). [Sixty brokers](../docs/fleet.md) has the repeated runs. No commit was limited
+in the 5-minute run, and no disk was degraded in it. The two builds took turns in going first. Stalls after a kill are now hidden at 750,000 messages/s.
+
+- **The 332 unnamed violations have a counterpart with a name.** The slowest load machine again fell behind retention, and now reported `EXPIRED_UNREAD`: its groups expected offsets below the log start.
+  That the earlier ones were the same is likely, and cannot be proven.
+- **One load machine reported `OFFSET_CONFLICT` and `LOST_COMMIT` at offset 0, which was the script's fault.** Its generator was 45 s behind and outlived its run. The script wiped the brokers and started the next cluster at the
+  same addresses, whose controller logged the creation of that generator's topic with one partition 4 s later. The violations are all in partition 0, after the measured period.
+- In the 5-minute run, 11 of the 29 demotions were for peers that could not exchange messages for seconds, and five brokers lost 8 to 15% of their CPU time to their hosts.
+  Why its stalls were not hidden was not analyzed; a peer that is slow at the same time would explain it.
+- Writing a backlog without pacing saturates the brokers, and the slower machines are then demoted in turn: 46 times in the run with 200 GB. No send failed, but 2% were retried.
