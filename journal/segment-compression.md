@@ -95,3 +95,73 @@ bin/runflat bench run --bootstrap-server broker1:9092 --replication-factor 1 --p
 | Compressed | 365, 394, 378 | 21, 17, 18 | 528 to 541 |
 
 The disk then delivers half of its cap, so it is no longer the limit. Whether the broker or the consumers are was not measured.
+
+## Rates
+
+All runs had three brokers and no violation. The idle machine and the busy one had 32 cores, and the brokers had 2 each.
+
+### JSON on a capped volume
+
+```sh
+sudo bin/runflat bench run --cpus 0-31 --loop-disks --payload json --rate 75000 --warm-up 30s --duration 30s --skip-read-back \
+  --fault throttle,node=brokers,at=0s,for=30s,rate=125MiB
+```
+
+On the idle machine, 28a25478 had a p99 of 20.7, 18.7 and 20.6 ms, at 48 to 52 µs of CPU per message. The cap covers bandwidth only, and starts after the warm-up. The 0.64 to 0.71 disk bytes per byte
+include the first zero-filling of the WAL, which is up to 0.26 in so short a run. On separate machines of 3 cores, the network and the hosts' load held the p99 at 0.7 s or more.
+
+### JSON at 150,000/s
+
+```sh
+sudo bin/runflat bench run --cpus 12-31 --controllers 1 --loop-disks --disk-size 9GiB --payload json --rate 150000 --warm-up 40s --duration 300s \
+  --skip-read-back --producer-property batch.size=131072 --topic-property retention.ms=30000 --topic-property segment.ms=10000
+```
+
+**The target of sustaining this is not met.** Builds and tests ran on the same cores and disk, and no idle machine was available.
+
+| Build | Seconds | Load average | Messages/s | p99, s | Disk bytes per byte | CPU µs |
+|---|---|---|---|---|---|---|
+| 39b0ea62 | 300 | 34 to 54 | 131,673 | 54 | 0.49 | 31 |
+| 39b0ea62 | 300 | 14 to 35 | 152,677 | 26; 0.07 to 0.4 in the last 50 s | 0.66 | 28 |
+| 39b0ea62 | 40 | 34 | 149,671 | 7 | 0.50 | 31 |
+| 43dbb9b | 40 | 26 | 139,003 | 16 | 0.98 | 27 |
+
+At 30 µs a broker needs three quarters of its two cores, so other work on them is the likely limit. The common disk, at 220 to 300 MB/s, was also near its sustained rate.
+
+### Bulk beside Kafka
+
+```sh
+sudo bin/runflat bench compare --systems runflat,kafka --scenarios healthy --workload bulk --rate 200000 --warm-up 26s --skip-read-back --cpus 0-31
+```
+
+| Set-up | System | Messages/s | p99 ms | CPU µs |
+|---|---|---|---|---|
+| Idle machine, one disk | 28a25478 | 181,602; 108,080; 104,410 | 11,076; 28,312; 30,147 | 12.3 to 12.6 |
+| | Kafka 4.4 | 194,824; 198,513; 198,771 | 17,170; 340; 913 | 17.9 to 23.8 |
+| Busy machine, 150,000/s, `--dir /dev/shm --cpus 12-31 --warm-up 30s` | 39b0ea62 | | 60; 36 | 18.5; 20.8 |
+| | Kafka 4.4 | | 16,253; 4,162 | 29.5; 28.7 |
+
+**Runflat is behind on the common disk.** Three copies at 105,000/s are about 350 MB/s, which is [that disk's synced rate](cpu-per-message.md#the-disk-is-the-limit) after its first 13 GB. For five seconds of one run the
+p99 was 16 to 21 ms. Kafka acknowledges from the page cache. The batches are already written once, so only acknowledging without a sync would close the gap.
+On separate machines of 4 cores, Runflat carried about 150,000/s and Kafka about 80,000/s in one run each, and both fell behind.
+
+### Large records and librdkafka
+
+```sh
+bin/runflat bench operations --cpus 0-7 --broker-cores 1 --operations java-none,java-1mb,kcat-none,kcat-1mb \
+  --systems runflat,baseline,kafka --baseline-launcher "$PWD/../old/bin/runflat"
+```
+
+| Seconds on an 8-core machine: median (range) of three | 28a25478 | fe0454a | Kafka 4.4 |
+|---|---|---|---|
+| Java, 1 KB, produce | 2.20 (2.04-2.20) | 1.74 (1.42-1.93) | 6.61 (6.34-6.74) |
+| Java, 1 KB, consume | 0.33 (0.26-0.38) | 0.26 (0.25-0.31) | 0.36 (0.33-0.38) |
+| Java, 1 MB, produce | 1.82 (1.77-1.84) | 1.58 (1.42-1.71) | 5.95 (5.95-6.60) |
+| Java, 1 MB, consume | 0.23 (0.21-0.24) | 0.24 (0.19-0.25) | 0.27 (0.23-0.27) |
+| kcat, 1 KB, produce | 1.12 (1.04-1.30) | 0.90 (0.90-0.91) | 4.85 (4.57-5.39) |
+| kcat, 1 KB, consume | 2.58 (1.78-2.91) | 2.11 (1.41-2.57) | 2.79 (2.77-3.20) |
+| kcat, 1 MB, produce | 1.71 (1.53-1.99) | 1.79 (1.67-2.29) | 3.19 (2.82-4.55) |
+| kcat, 1 MB, consume | 0.69 (0.68-1.30) | 0.35 (0.32-0.77) | 0.35 (0.34-0.59) |
+
+Kafka's writes [fill a new page cache](latency-budget.md#large-batches), which is slow on these machines, so the lead in producing is overstated. While kcat consumes, brokers use at most a quarter of their cores, and
+Runflat about as much as Kafka, so the client sets the rate. Its 1 MB case is **slower than on Kafka**, and the cause was not isolated. A trace showed a pause of 0.1 s inside the client, and 0.26 s in a new cluster's first group requests.
