@@ -152,7 +152,7 @@ bin/runflat bench operations --cpus 0-7 --broker-cores 1 --operations java-none,
   --systems runflat,baseline,kafka --baseline-launcher "$PWD/../old/bin/runflat"
 ```
 
-| Seconds on an 8-core machine: median (range) of three | 28a25478 | fe0454a | Kafka 4.4 |
+| Seconds on an 8-core machine: median (range) of three | 83bf884d | fe0454a | Kafka 4.4 |
 |---|---|---|---|
 | Java, 1 KB, produce | 2.20 (2.04-2.20) | 1.74 (1.42-1.93) | 6.61 (6.34-6.74) |
 | Java, 1 KB, consume | 0.33 (0.26-0.38) | 0.26 (0.25-0.31) | 0.36 (0.33-0.38) |
