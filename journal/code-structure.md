@@ -105,25 +105,26 @@ The sample files bound the unauthenticated metrics port to all interfaces, which
 
 ## Lines of Java
 
-Moved files count only their edits.
+From 0.1.0 (fe0454a) to 0.2.0, by `git diff -M --numstat`, without `experiments`. Moved files count only their edits.
 
 | Module | Product added | Removed | Tests added | Removed |
 |---|---|---|---|---|
-| `bench` | 1,548 | 382 | 13 | 13 |
-| `cli` | 528 | 153 | 149 | 2 |
-| `common` | 412 | 76 | 39 | 0 |
-| `controller` | 2,074 | 158 | 1,224 | 41 |
-| `controller-client` | 892 | 55 | 3 | 3 |
-| `groups` | 216 | 58 | 133 | 4 |
-| `integration-tests` | 0 | 0 | 1,587 | 137 |
-| `kafka` | 3,527 | 922 | 934 | 19 |
-| `local-cluster` | 151 | 93 | 6 | 7 |
+| `bench` | 1,598 | 465 | 13 | 13 |
+| `cli` | 622 | 155 | 149 | 2 |
+| `common` | 463 | 76 | 60 | 0 |
+| `controller` | 2,164 | 169 | 1,366 | 43 |
+| `controller-client` | 909 | 56 | 3 | 3 |
+| `groups` | 316 | 81 | 164 | 5 |
+| `integration-tests` | 0 | 0 | 2,178 | 289 |
+| `kafka` | 4,627 | 1,210 | 1,328 | 261 |
+| `local-cluster` | 205 | 89 | 28 | 7 |
 | `metadata` | 642 | 79 | 5 | 3 |
-| `replication` | 5,354 | 1,229 | 1,640 | 98 |
-| `server` | 469 | 51 | 30 | 2 |
-| `simulator` | 3,832 | 1,147 | 86 | 22 |
-| `storage` | 6,328 | 2,238 | 1,829 | 272 |
+| `replication` | 6,364 | 1,703 | 2,126 | 132 |
+| `server` | 611 | 65 | 30 | 2 |
+| `simulator` | 4,033 | 1,147 | 86 | 22 |
+| `storage` | 6,747 | 2,322 | 1,975 | 275 |
 | `testkit` | 92 | 8 | 0 | 0 |
-| `transport` | 98 | 22 | 40 | 1 |
-| `workload` | 443 | 231 | 74 | 31 |
-| All | 26,606 | 6,902 | 7,792 | 655 |
+| `tools` | 86 | 0 | 0 | 0 |
+| `transport` | 183 | 38 | 40 | 1 |
+| `workload` | 615 | 241 | 106 | 31 |
+| All | 30,277 | 7,904 | 9,657 | 1,089 |
