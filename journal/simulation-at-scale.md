@@ -81,7 +81,7 @@ writes and not one tick, and a skip needs 4 MiB or 1 s. A broker that really can
 
 ## Later runs
 
-Three more runs of 50,000 seeds found these. The fourth, on `b3e85841`, passed seeds 1,001 to 51,000 and reached every required probe.
+Three more runs of 50,000 seeds found these. The fourth, on `b3e85841`, passed seeds 1,001 to 51,000 and reached every required probe. They pass on `7650b7f5` too.
 
 | Symptom | Seeds | Cause | Fix |
 |---|---|---|---|

@@ -127,6 +127,23 @@ were the generator's probe topics, which it creates to time a controller fault. 
 substitute. The return delay doubled with each relapse, to 80 s at the fourth pause of one broker and then to 160 s. All that time a healthy
 replica stayed out of the ISR, and its partition had one complete copy.
 
-The delay now ends at twice its setting, 20 s. The two failing runs then passed for 20 minutes, but one recovery from a stall took 55.9 s: the disk's own
+The delay now ends at twice its setting, 20 s. The two failing runs then passed for 20 minutes, but one recovery from a stall took 55.9 s, including the return of the leaders: the disk's own
 healthy period had doubled to 30 s, and the return delay on top of it. So only an outage without its own backoff, a fenced broker, doubles the delay.
 An earlier return costs little: the commit rule hides the replica's next stall, and a pause costs the lag timeout of 250 ms.
+
+## Fourth series
+
+Both hours ran on b3e85841 with the same command and seed, and passed, each with 108,677,248 acknowledged records and no failed send. One had 108 restarts and
+3,216 topic recreations, the other none and 3,344. Samples were about 25 s apart. The highest value of any broker in each 10 minutes:
+
+| Restarts | Minutes | 0 | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|---|---|
+| No | Anonymous memory, MiB | 1,615 | 1,901 | 2,128 | 2,143 | 2,146 | 2,149 |
+| | Open files | 120 | 111 | 112 | 112 | 112 | 112 |
+| | Cluster's disk use, MiB | 5,138 | 5,173 | 5,125 | 5,176 | 5,130 | 5,134 |
+| Yes | Anonymous memory, MiB | 1,707 | 1,704 | 1,458 | 1,566 | 1,464 | 1,625 |
+| | Open files | 118 | 114 | 110 | 108 | 111 | 111 |
+| | Cluster's disk use, MiB | 7,117 | 6,829 | 5,555 | 5,542 | 5,574 | 5,448 |
+
+The longest recovery, until all replicas were in sync and the leaders had returned, was 32 s with restarts and 53.2 s without, after a stall. So not doubling
+the return delay after a degraded disk shortened the worst case little, from 55.9 s. How the 53.2 s divide between the two conditions was not measured.
