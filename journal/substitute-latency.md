@@ -96,7 +96,8 @@ but their share of the latency was not isolated, and per-thread CPU was not samp
 
 ## Graceful stop
 
-**Two changes took a stall at a graceful stop from 117 to 192 ms to about 45.** Each run below had 6 brokers of 2 cores at 60,000 messages/s:
+**Two changes took a stall at a graceful stop from 117 to 192 ms to 64 to 115, which still misses 50.** That is the first command above, with loop disks, an earlier
+handover and 10 s more warm-up than before. The shorter run in which the variants were compared reached 45; the difference was not analyzed. It had 6 brokers of 2 cores at 60,000 messages/s:
 
 ```sh
 bin/runflat bench run --cpus 0-31 --brokers 6 --partitions 600 --rate 60000 --group-members 2 --skip-read-back --warm-up 35s --duration 5s \
