@@ -117,7 +117,8 @@ sudo bin/runflat bench run --cpus 12-31 --controllers 1 --loop-disks --disk-size
   --skip-read-back --producer-property batch.size=131072 --topic-property retention.ms=30000 --topic-property segment.ms=10000
 ```
 
-**The target of sustaining this is not met.** Builds and tests ran on the same cores and disk, and no idle machine was available.
+**On an idle machine the rate is sustained, but with a p99 of 2.3 s.** That is the last row, which had `--cpus 0-31` and three controllers. Its p99 per second fell below 130 ms in the last minute.
+In the other rows, builds and tests ran on the same cores and disk.
 
 | Build | Seconds | Load average | Messages/s | p99, s | Disk bytes per byte | CPU µs |
 |---|---|---|---|---|---|---|
@@ -125,6 +126,7 @@ sudo bin/runflat bench run --cpus 12-31 --controllers 1 --loop-disks --disk-size
 | 39b0ea62 | 300 | 14 to 35 | 152,677 | 26; 0.07 to 0.4 in the last 50 s | 0.66 | 28 |
 | 39b0ea62 | 40 | 34 | 149,671 | 7 | 0.50 | 31 |
 | 43dbb9b | 40 | 26 | 139,003 | 16 | 0.98 | 27 |
+| 7286e698 | 300 | Idle | 150,191 | 2.3 | 0.95 | 31 |
 
 At 30 µs a broker needs three quarters of its two cores, so other work on them is the likely limit. The common disk, at 220 to 300 MB/s, was also near its sustained rate.
 
