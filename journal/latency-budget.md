@@ -170,6 +170,23 @@ each. The figures are medians over seconds and load machines.
 **Neither fewer packets nor shorter timers moved the latency.** Time saved in one wait reappears in the queues of the tunnels, and the duplex socket's hand-offs between shards
 cost what its shared packets save. It would also need a new protocol version and would let one shard delay another's replication, so it stays out of the product.
 
+## Capacity by cores
+
+```sh
+bin/runflat bench run --cpus 0-31 --brokers 1 --controllers 1 --broker-cores 8 --dir /dev/shm --partitions 300 --producers 10 --groups 1 --group-members 6 \
+  --rate 2000000 --producer-property batch.size=32768 --producer-property buffer.memory=16777216 --warm-up 12s --duration 8s --skip-read-back
+```
+
+Three replicated brokers of 8 cores would leave the generator too few, so this has one, of `7286e698`. In an overload the producers' batches grow, so these are not rates at a low latency.
+
+| Cores, one run each | Messages/s | CPU µs per message |
+|---|---|---|
+| 2 | 312,924 | 6.2 |
+| 4 | 510,042 | 6.1 |
+| 8 | 973,985 | 5.2 |
+
+With one record of 200 bytes per batch, the rates were 217,000, 206,000 and 241,000, and the broker left cores idle. The likely limit is that a request carries one batch of the busiest partition.
+
 ## Large batches
 
 With brokers of one core, compression and its second write made producing 500 MB of JSON take 7.7 s against fe0454a's 1.6 s, and 1 MB records 5.7 against 1.8 s.
