@@ -113,3 +113,18 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | It exempts a batch that got `UNKNOWN_TOPIC_ID` or `UNKNOWN_TOPIC_OR_PARTITION` | **Weakened.** The comment named new topics, but the exemption applied at any time, also in a handover. It now ends with the producer's first acknowledgment in that partition. 1,000 seeds of `HANDOVERS` pass |
 | It exempts librdkafka's batches in flight at a leader change | **Weaker, and necessary:** no broker can order two connections of that client. Its queued batches and the other clients are checked as before, and `guarantees.md` states it |
 | `c8297ad5` prints violations when they occur | As strict: the counts and the verdict are unchanged |
+
+## Sixth review, up to commit 7650b7f5
+
+| Change | Verdict |
+|---|---|
+| The bench reports `EXPIRED_UNREAD` in place of some gaps | As strict: it is still a violation. The name needs the broker's log start and no skipped record that is known to be young |
+| The order check no longer exempts batches that cross a graceful stop | Stricter |
+| Simulated producers send nothing before the ApiVersions response | A change of the model, to what the stock clients do. The checks are the same |
+| The mutation `leader-hint-period` is now caught by `FencingTest` | As strict: that test bounds the period from both sides |
+| A replaced leader's own high watermark is also accepted after its topic's deletion | As narrow as before: it still needs a committed batch of a later epoch |
+| `IsrProposalTest` gives a deletion 2 s instead of 1 s | Follows the product, which now waits 1.1 s for read leases. The assertions are the same |
+| `SubstitutePolicyTest` expects a return delay of at most twice the setting | As strict: it follows the product, and each delay is bounded from both sides |
+| `BrokerRecoveryIT` waits until the leader knows of both failures | As strict for its one exact error. It no longer covers the interval before that, in which a batch is appended but not acknowledged; `CommitRuleTest` and the fault run's P5 check do |
+| The fault run replaces a consumer after [one deadlock of librdkafka](librdkafka-deadlock.md#the-check) | Accepted by a model that had not written it: only both stacks of that cycle replace a client, at the same offsets |
+| The fault run's `STALLED_CONSUMER` excludes an unavailable partition | Accepted by the same model: the check is about follower reads, and the outage is taken from the reference consumer alone |

@@ -281,7 +281,7 @@ substitutes, 22,814 skips, 5,900 redirects to followers and 9,463 refused propos
 
 **One librdkafka consumer with default settings and no rack hung for good,** at an outage of all brokers in minute 27. It read nothing from any partition in the remaining
 four minutes, and did not finish closing. Its log shows one idle connection after the brokers had returned, and no attempt to connect after that one closed. The other
-clients recovered, and no empty broker list was seen. That suggests a deadlock in the client, but it had no debug log and no stack was taken. **The cause is unknown.**
+clients recovered, and no empty broker list was seen. That suggests a deadlock in the client, but it had no debug log and no stack was taken. It was [explained later](librdkafka-deadlock.md).
 
 **librdkafka consumers with a rack stalled on one partition,** 14 times for more than 30 s, and for up to 77 s. Eight of them were examined. In each, the follower that a consumer was reading from became
 the leader and answered `FENCED_LEADER_EPOCH` with a leader hint. librdkafka 2.14.1 then moves the partition back to the old leader, and applies the hint on
@@ -312,3 +312,88 @@ for an ID that it has not deleted. Another model reviewed that as equally strict
 - Permanent substitutes, which start after 30 minutes; several wrong clocks at once; upgrades; WAL and checkpoint corruption; forced elections.
 - `compact,delete`, and the [remaining case](../docs/compaction.md#tombstones) in which a consumer misses a tombstone after an old disk. No run showed it.
 - Latency, TLS, several data directories, other clients, and rates above about 12,000 messages/s.
+
+## Fourth independent check
+
+A fourth model that wrote none of the product repeated the [third check](#promises-and-their-checks), on machines of the same sizes, with racks and compaction. It added:
+
+| Promise | Record and check |
+|---|---|
+| A broker that is lost for longer than the grace period is replaced without loss | `substitute.grace.period.ms` is 25 s. Some outages, wipes and old disks last 45 s, and a peer is killed while the permanent substitutes copy |
+| `compact,delete` keeps each key's latest value for `retention.ms` | A second compacted topic with 45 s of retention gets the checks of both. A scan that the log start overtakes must be at an expired offset |
+| A log start that a client has seen never decreases | Every poller of a log start |
+
+Long-lived consumers now write debug logs, and the stacks of a client that hangs are saved. That [explained the last run's hang](librdkafka-deadlock.md).
+
+| | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Commit; seed | `c8297ad5`; 6 | `f821aa41`; 9 | `b3e85841`; 12 | `7650b7f5`; 12 |
+| Minutes with faults | 30.5 | 28 | 30.5 | 30 |
+| Process, disk and clock faults | 176 | 177 | 184 | 179 |
+| Of those, disks lost or corrupted: brokers; controllers | 7; 2 | 8; 3 | 7; 3 | 7; 4 |
+| Permanent substitutes that became replicas, at least | 3,802 | 1,725 | 3,163 | 2,034 |
+| Java histories passed | 41 of 41 | 40 of 40 | 43 of 43 | 39 of 40 |
+| Records acknowledged to Java | 12,266,439 | 11,234,881 | 12,032,310 | 11,740,329 |
+| Records acknowledged to librdkafka on the main topic | 2,817,448 | 2,628,708 | 2,825,572 | 2,791,312 |
+| librdkafka consumers that deadlocked | 2 | 3, replaced | 0 | 0 |
+| Result | **Failed:** the deadlocks, and one log start decreased | **Failed:** a wrong check | **Failed:** two partitions of one consumer stalled | No product fault; **one Java history failed** through its generator |
+
+Each run also had 13 network partitions, 4 slow networks or disks, and 10 power losses: 4 of all nodes, 2 of all brokers, 1 of all controllers and 3 of one broker.
+Run 1 had 3 of all nodes, in two steps each, and 3 of all brokers. In run 3, these faults began only in minute 6. Runs 1 and 3 each skipped one old disk.
+
+**Run 1.** Two tail consumers deadlocked, and their stacks showed the client's lock cycle. One polled log start fell from 1,951 to 1,929. The guarantees allowed that on
+that commit, and the check was added afterwards, when `de07a7e3` had removed the condition.
+
+**Run 2** reported 8 stalls of 31 to 35 s, all in one event. The consumer that serves as the reference got records just before the brokers were killed, and those with a rack did not.
+Six partitions then had no leader for 28 to 34 s. One broker was without power for 35 s, so their recovery elections waited `recovery.election.wait.ms`, and
+kills of two other brokers appear to have restarted that wait: the elections came 10 s after the last one had returned, or when the first did. The consumers read within about a second of the elections.
+So the check measured an outage, not follower reads. `a486eb53` keeps the limit of 30 s, and accepts a longer delay only if the reference also got nothing from that partition for all
+but 10 s of it. Another model reviewed that, and the recorded history passes it.
+
+**Run 3** found a real stall of 36 s, in one consumer with a rack. When a Metadata response races with a partition's move to or from a follower, librdkafka 2.14.1 fetches from one broker
+while it records another, the leader. It then takes `NOT_LEADER_OR_FOLLOWER` for no reason to move, and neither is an unchanged leader in Metadata. Only the next election ended it.
+`d4b4117` had removed one trigger of that race, the leader hint. The client handles a preferred replica before the error and always moves, so `7650b7f5` names the leader there when the client's
+epoch is current. On one machine, eight consumers that refresh metadata every 4 ms read 100 partitions from a follower that became their leader eight times:
+
+| Commit | Stalled, of 800, 7 s after each move |
+|---|---|
+| `b3e85841` | 0, 0, 0, 17, 0, 3, 17, 14 |
+| `7650b7f5` | 0, 0, 0, 0, 0, 0, 0, 0 |
+
+**Run 4** repeated run 3's schedule with that fix. The librdkafka history passed every check, and the cluster ended healthy with no process exit.
+
+| Promise | Result |
+|---|---|
+| P1, P2, P3, P6 | Held for 14,531,641 records, and in 2,174,463 replayed reads |
+| P4 | At least 10,944 proposals with a stale epoch and 168 for deleted topics were refused |
+| P5 | Held in 93,627 sends with fewer than two writable brokers, and 11,168 below `min.insync.replicas=5` |
+| Retention; compaction; `compact,delete` | Held in 34,057 log starts under 22 clock jumps; in 3,691 scans; in 3,807 scans |
+| Committed offsets, deleted records, recreated topics | Held in 140,788 fetched offsets, 1,447 deletions and 3,692 generations |
+| Follower reads | No stall, and no delay needed the exception for an unavailable partition |
+
+**One Java history reported `UNAVAILABLE`:** its group had read everything, but 493 records stayed uncommitted for 120 s. All nodes had lost power as its load ended. The coordinator completed nine
+rebalances of that group meanwhile, and a query after the run found its committed offsets at the log end in all 24 partitions. So the last commit was stored, and its response was lost.
+The generator's `GroupMember` commits only positions that it has read since its assignment. After the rebalance it resumed at the end, read nothing, and never repeated that commit.
+**That fault of the generator is not fixed, and the run was not repeated.**
+
+### Rolling upgrades
+
+On one machine, three controllers and four brokers were upgraded node by node under two checked loads of 3,000 messages/s in all, one of them without idempotence or retries.
+Then a broker was wiped and all nodes were killed. No node logged an error in the last two.
+
+| From; to | Under load | Records read back | Result |
+|---|---|---|---|
+| `fe0454a`; `c8297ad5` | The first five nodes only, because the machine was slow | 603,949 | Passed |
+| `fe0454a`; `b3e85841` | Everything, including the rise to cluster version 2 | 1,075,089 | Passed |
+| `43dbb9b`; `b3e85841` | The upgrade, but not the last kill | 1,084,476 | Passed |
+
+### Left from reading the changes
+
+Neither was reproduced.
+
+- A refused probe counts as proof that a broker has ended. A firewall that rejects connections looks the same, and would release a deleted topic's name while that broker may still serve it.
+- `OutOfRangeChecks` keeps a query's arrival time by offset for 10 s. If its client does not ask again, a second client at the same offset is answered on the earlier confirmation.
+
+### Not covered
+
+The [earlier list](#not-covered-1) still applies, apart from permanent substitutes and `compact,delete`. The grace period was not the default. Upgrades ran on one machine, with Java clients only.

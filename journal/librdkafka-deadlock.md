@@ -49,3 +49,4 @@ The rejected ones were judged from the client's source, and not built.
 The fault run demanded progress that this client cannot give with any broker. It now takes a consumer's stacks when its main thread has not run
 for 3 s. Only if they show both threads of this cycle, a new consumer continues the same history: a tail consumer at its next offsets. No limit
 changes, the time until the restart counts as a stall, and the checker prints the number of restarts. Any other hang still fails the run.
+Another model [reviewed that](changed-checks.md#sixth-review-up-to-commit-7650b7f5).
