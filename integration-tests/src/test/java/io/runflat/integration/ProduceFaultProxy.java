@@ -4,7 +4,6 @@ import io.runflat.local.cluster.Node;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -37,7 +36,7 @@ final class ProduceFaultProxy implements AutoCloseable {
     private record Request(
             byte[] frame, RequestHeader header, @Nullable BatchId batchId) {}
 
-    private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final LoopbackServer server;
     private final int brokerPort;
     private final BatchId corruptedBatch;
     private final AtomicInteger remainingGapCount;
@@ -48,11 +47,11 @@ final class ProduceFaultProxy implements AutoCloseable {
         this.brokerPort = brokerPort;
         this.corruptedBatch = corruptedBatch;
         this.remainingGapCount = new AtomicInteger(gapCount);
-        Thread.ofPlatform().daemon().start(this::acceptConnections);
+        this.server = new LoopbackServer(this::serveConnection);
     }
 
     String getAddress() {
-        return Node.HOST + ":" + server.getLocalPort();
+        return Node.HOST + ":" + server.getPort();
     }
 
     /** Replaces the broker's responses to this batch with {@code REQUEST_TIMED_OUT} until the last gap. */
@@ -71,17 +70,6 @@ final class ProduceFaultProxy implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
-    }
-
-    private void acceptConnections() {
-        try {
-            while (true) {
-                Socket client = server.accept();
-                Thread.ofPlatform().daemon().start(() -> serveConnection(client));
-            }
-        } catch (IOException _) {
-            // The proxy was closed.
-        }
     }
 
     private void serveConnection(Socket client) {
@@ -144,9 +132,9 @@ final class ProduceFaultProxy implements AutoCloseable {
         }
         ApiMessage response = AbstractResponse.parseResponse(frame, header).data();
         if (response instanceof MetadataResponseData metadata) {
-            metadata.brokers().forEach(broker -> broker.setPort(server.getLocalPort()));
+            metadata.brokers().forEach(broker -> broker.setPort(server.getPort()));
         } else if (response instanceof ProduceResponseData produce) {
-            produce.nodeEndpoints().forEach(broker -> broker.setPort(server.getLocalPort()));
+            produce.nodeEndpoints().forEach(broker -> broker.setPort(server.getPort()));
             if (request.batchId() != null
                     && timedOutBatches.contains(request.batchId())
                     && remainingGapCount.get() > 0) {

@@ -2,22 +2,21 @@ package io.runflat.integration;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 
 /** Forwards connections to a loopback port. After {@link #blockTraffic} it discards all data. */
 final class TcpProxy implements AutoCloseable {
-    private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final LoopbackServer server;
     private final int targetPort;
     private volatile boolean blocked;
 
     TcpProxy(int targetPort) throws IOException {
         this.targetPort = targetPort;
-        Thread.ofPlatform().daemon().start(this::acceptConnections);
+        this.server = new LoopbackServer(this::serveConnection);
     }
 
     int getPort() {
-        return server.getLocalPort();
+        return server.getPort();
     }
 
     void blockTraffic() {
@@ -27,17 +26,6 @@ final class TcpProxy implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
-    }
-
-    private void acceptConnections() {
-        try {
-            while (true) {
-                Socket client = server.accept();
-                Thread.ofPlatform().daemon().start(() -> serveConnection(client));
-            }
-        } catch (IOException _) {
-            // The proxy was closed.
-        }
     }
 
     private void serveConnection(Socket client) {
