@@ -88,7 +88,8 @@ class RollingUpgradeIT {
         for (int nodeId : List.of(4, controllerId)) {
             cluster.launchNode(nodeId);
             Waits.waitUntil(JavaClients.TIMEOUT, () -> cluster.readLog(nodeId).contains("upgrade this node"));
-            assertThat(cluster.readLog(nodeId)).contains("format version 2", "upgrade this node");
+            assertThat(cluster.readLog(nodeId))
+                    .contains("format version " + ClusterVersion.LATEST, "upgrade this node");
         }
         assertThat(cluster.isServing(4)).isFalse();
         cluster.killNodes(List.of(4, controllerId));

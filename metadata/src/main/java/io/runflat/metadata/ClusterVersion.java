@@ -10,7 +10,10 @@ public final class ClusterVersion {
     /** Adds incomplete replicas, substitutes, and the records and enum constants that version 1 does not know. */
     public static final int SLOTS = 2;
 
-    public static final int LATEST = SLOTS;
+    /** Adds the records, messages and rules of release 0.3.0, by which nodes act only on confirmed decisions. */
+    public static final int CONFIRMED_DECISIONS = 3;
+
+    public static final int LATEST = CONFIRMED_DECISIONS;
 
     private ClusterVersion() {}
 }

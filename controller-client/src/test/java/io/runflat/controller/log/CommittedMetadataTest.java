@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.common.codec.WireTag;
 import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.metadata.ClusterVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -47,9 +48,12 @@ class CommittedMetadataTest {
     @Test
     void refusesANewerFormatWithoutApplyingAnyOfIt() {
         LaterRecord formation = new LaterRecord.Formation(7, "cluster", null);
-        byte[] snapshot = MessageCodec.create(LaterSnapshot.class).encode(new LaterSnapshot(3, 1, List.of(formation)));
-        assertThatThrownBy(() -> metadata.applyEntry(POSITION, encodeEntry(3, formation, new LaterRecord.AddedType())))
-                .hasMessageContainingAll("format version 3", "upgrade this node");
+        int laterVersion = ClusterVersion.LATEST + 1;
+        byte[] snapshot =
+                MessageCodec.create(LaterSnapshot.class).encode(new LaterSnapshot(laterVersion, 1, List.of(formation)));
+        assertThatThrownBy(() -> metadata.applyEntry(
+                        POSITION, encodeEntry(laterVersion, formation, new LaterRecord.AddedType())))
+                .hasMessageContainingAll("format version " + laterVersion, "upgrade this node");
         assertThatThrownBy(() -> metadata.loadSnapshot(POSITION, snapshot)).hasMessageContaining("upgrade this node");
         assertThat(metadata.getVersion()).isZero();
         assertThat(metadata.getState().getFormationId()).isZero();
