@@ -31,11 +31,16 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     final NavigableMap<Integer, Long> epochStartOffsets = new TreeMap<>(Map.of(TestBroker.LEADER_EPOCH, 0L));
     PartitionError appendError = PartitionError.NONE;
     boolean autoCommit = true;
+
+    /** Whether batches wait for {@link #appendHeldBatches}, as they do for a slow disk. */
+    boolean holdsBatches;
+
     String followerReadRack;
     /** Null while it equals the log start. */
     Long committedStartOffset;
 
     private final Shard shard;
+    private final List<Runnable> heldAppends = new ArrayList<>();
     private final List<Runnable> acknowledgments = new ArrayList<>();
 
     FakePartition(PartitionId id, Shard shard) {
@@ -58,6 +63,14 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             public AppendOrigin getOrigin() {
                 return new AppendOrigin(new RefusalHistory(), 0, () -> Long.MAX_VALUE, false);
             }
+        });
+    }
+
+    void appendHeldBatches() {
+        loop.execute(() -> {
+            holdsBatches = false;
+            heldAppends.forEach(Runnable::run);
+            heldAppends.clear();
         });
     }
 
@@ -99,6 +112,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     @Override
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         checkThread();
+        if (holdsBatches) {
+            ByteBuf copy = callback.copyBatch(source, index, length);
+            heldAppends.add(() -> append(copy, 0, length, timeoutMs, callback));
+            return;
+        }
         PartitionError error = isLeader() ? appendError : checkLeader(ANY_EPOCH);
         AppendOrigin origin = callback.getOrigin();
         BatchIdentity identity = BatchIdentity.readIdentity(source, index, length);
@@ -119,6 +137,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
         ByteBuf batch = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));
         RecordBatches.setPosition(batch, 0, epochStartOffsets.lastKey(), baseOffset);
         batches.add(batch);
+        callback.releaseBatchCopy();
         acknowledgments.add(() -> callback.onAppendComplete(PartitionError.NONE, baseOffset));
         if (autoCommit) {
             commitBatches();

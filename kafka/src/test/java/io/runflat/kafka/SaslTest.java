@@ -99,6 +99,18 @@ class SaslTest {
                 .endsWith(",i=8192");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n,,n=nobody,r=%s", "n,,n=%s,r=nonce", "n,,n=nobody,r=nonce,x=%s"})
+    void refusesALongFirstScramMessageInsteadOfKeepingIt(String template) {
+        selectMechanism(client, "SCRAM-SHA-256");
+
+        client.sendRequest(createToken(template.formatted("a".repeat(16_000) + "€")), 2);
+
+        assertThat(client.receiveResponse(SaslAuthenticateResponseData.class).errorCode())
+                .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+        assertThat(client.isClosedWithin(10)).isTrue();
+    }
+
     @Test
     void closesOnAnotherRequestBeforeAuthentication() {
         assertThat(client.callApi(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class)

@@ -25,6 +25,7 @@ final class TestClient {
     private final ArrayDeque<RequestHeaderData> expectedResponses = new ArrayDeque<>();
     private final ByteBuf received = Unpooled.buffer();
     private int nextCorrelationId;
+    String clientId = "";
 
     TestClient(EmbeddedChannel channel, SimulationScheduler scheduler) {
         this.channel = channel;
@@ -36,6 +37,7 @@ final class TestClient {
         RequestHeaderData header = new RequestHeaderData()
                 .setRequestApiKey(body.apiKey())
                 .setRequestApiVersion((short) version)
+                .setClientId(clientId)
                 .setCorrelationId(nextCorrelationId++);
         expectedResponses.add(header);
         short headerVersion = ApiKeys.forId(body.apiKey()).requestHeaderVersion((short) version);

@@ -1,6 +1,8 @@
 package io.runflat.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the result of {@link Partition#append} exactly once, on the shard's event loop, possibly inline. */
@@ -19,6 +21,17 @@ public interface AppendCallback {
     default boolean shouldFailDuringStall(long stallStartMs) {
         return false;
     }
+
+    /**
+     * Returns a copy of a batch that must wait, at index 0. The callback owns the copy and accounts for its memory, until
+     * {@link #releaseBatchCopy} or the completion. Called at most once.
+     */
+    default ByteBuf copyBatch(ByteBuf source, int index, int length) {
+        return Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));
+    }
+
+    /** Called when the batch's bytes are no longer needed, whether or not it was copied. Idempotent. */
+    default void releaseBatchCopy() {}
 
     /** Returns null for an append of the broker itself. */
     default @Nullable AppendOrigin getOrigin() {

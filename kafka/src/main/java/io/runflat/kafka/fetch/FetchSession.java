@@ -5,6 +5,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.kafka.protocol.Partitions;
+import io.runflat.kafka.protocol.ProtocolStrings;
 import io.runflat.kafka.protocol.TopicReference;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.metadata.ClusterImage;
@@ -244,6 +245,7 @@ final class FetchSession {
     }
 
     private static int estimateHeapBytes(Key key) {
-        return PARTITION_HEAP_BYTES + key.topic().name().length();
+        return PARTITION_HEAP_BYTES
+                + ProtocolStrings.estimateHeapBytes(key.topic().name());
     }
 }

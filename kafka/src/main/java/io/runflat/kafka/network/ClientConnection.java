@@ -24,6 +24,7 @@ public final class ClientConnection {
     private final RequestMetrics metrics;
     private final Executor loopFlow;
     private final Executor workerFlow;
+    private final HeldBatchMemory heldBatches;
 
     private Runnable closeListener = () -> {};
     private long lastReadNanos;
@@ -47,6 +48,11 @@ public final class ClientConnection {
         this.metrics = metrics;
         this.loopFlow = limits.workers().createShardFlow(shard.getIndex());
         this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
+        this.heldBatches = new HeldBatchMemory(channel.alloc(), limits.memory());
+    }
+
+    public HeldBatchMemory getHeldBatches() {
+        return heldBatches;
     }
 
     public ClientMemory getMemory() {

@@ -4,6 +4,7 @@ import io.runflat.kafka.config.KafkaServerConfig;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 
 /**
@@ -37,6 +38,7 @@ public final class ClientMemory {
     }
 
     private final Map<Pool, MemoryBudget> budgets = new EnumMap<>(Pool.class);
+    private final AtomicLong heldBatchBytes = new AtomicLong();
 
     public ClientMemory(ToLongFunction<Pool> getLimitBytes) {
         for (Pool pool : Pool.values()) {
@@ -56,5 +58,10 @@ public final class ClientMemory {
 
     public MemoryBudget getBudget(Pool pool) {
         return Objects.requireNonNull(budgets.get(pool));
+    }
+
+    /** The part of {@link Pool#REQUESTS} that is in a {@link HeldBatchMemory}. */
+    AtomicLong getHeldBatchBytes() {
+        return heldBatchBytes;
     }
 }

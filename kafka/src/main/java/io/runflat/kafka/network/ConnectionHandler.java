@@ -1,7 +1,6 @@
 package io.runflat.kafka.network;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -70,7 +69,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 RequestFrameDecoder.MIN_FRAME_BYTES, limits.maxRequestBytes(), "socket.request.max.bytes");
         this.frames = new RequestFrameDecoder(channel.alloc(), limits.getBudget(Pool.REQUESTS));
         this.responses = new ResponseQueue(connection, this::onResponsesWritten, this::onResponseSent);
-        this.readAdmission = new ReadAdmission(limits.getBudget(Pool.REQUESTS));
+        this.readAdmission = new ReadAdmission(limits.memory(), connection.getHeldBatches());
         this.timeouts = new ConnectionTimeouts(limits, loop.getClock());
         this.dispatcher = new RequestDispatcher(connection, registry, responses, this::resumeDispatching);
         this.metadataPrompt = new MetadataPrompt(connection, responses);
@@ -79,8 +78,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        // Large reads let a whole Produce request arrive in one buffer, which is then used without a copy.
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 * 1024, 1 << 20));
+        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator(limits.getBudget(Pool.REQUESTS)));
         pacer.scheduleStart(startTask);
     }
 
@@ -284,6 +282,10 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         if (!channel.isOpen()) {
             startDraining();
             return;
+        }
+        if (!channel.config().isAutoRead() && readAdmission.hasAppendBacklog()) {
+            // The broker delays the request, and closing would make the client repeat the batches that are in flight.
+            timeouts.restartPartialFrameTimeout();
         }
         String reason =
                 timeouts.findCloseReason(!responses.isEmpty() || !dispatcher.isIdle() || unmuteScheduled, responses);

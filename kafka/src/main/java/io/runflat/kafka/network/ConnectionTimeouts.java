@@ -40,6 +40,12 @@ final class ConnectionTimeouts {
         }
     }
 
+    void restartPartialFrameTimeout() {
+        if (partialFrameStartMs != NO_TIME) {
+            partialFrameStartMs = clock.getMonotonicMs();
+        }
+    }
+
     void recordCompleteFrame() {
         partialFrameStartMs = NO_TIME;
     }

@@ -1,19 +1,33 @@
 package io.runflat.kafka.network;
 
-/** Decides whether one connection may read while request memory is exhausted. Owned by the connection's loop. */
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Decides whether one connection may read while request memory is scarce. Owned by the connection's loop. */
 final class ReadAdmission {
     /** A connection with nothing in flight may receive a request of this size even if memory is exhausted. */
-    private static final int SMALL_REQUEST_BYTES = 64 * 1024;
+    static final int SMALL_REQUEST_BYTES = 64 * 1024;
 
     private final MemoryBudget memory;
+    private final AtomicLong totalHeldBytes;
+    private final HeldBatchMemory heldBatches;
     private boolean overcommitOwner;
 
-    ReadAdmission(MemoryBudget memory) {
-        this.memory = memory;
+    ReadAdmission(ClientMemory memory, HeldBatchMemory heldBatches) {
+        this.memory = memory.getBudget(ClientMemory.Pool.REQUESTS);
+        this.totalHeldBytes = memory.getHeldBatchBytes();
+        this.heldBatches = heldBatches;
+    }
+
+    /** Returns whether so many batches wait for an append that their connections must leave the rest to others. */
+    boolean hasAppendBacklog() {
+        return totalHeldBytes.get() >= memory.getLimitBytes() / 2;
     }
 
     /** May acquire the budget's overcommit, which lasts until {@link #releaseOvercommit}. */
     boolean tryAdmitRead(boolean hasRequestsInFlight, int partialFrameSize) {
+        if (!overcommitOwner && !heldBatches.isEmpty() && hasAppendBacklog()) {
+            return false;
+        }
         if (!memory.isExhausted() || overcommitOwner) {
             return true;
         }
@@ -23,7 +37,8 @@ final class ReadAdmission {
         if (partialFrameSize <= SMALL_REQUEST_BYTES) {
             return true;
         }
-        overcommitOwner = memory.tryAcquireOvercommit(this);
+        // The overcommit only resolves a deadlock of incomplete frames. Held batches leave the pool without it.
+        overcommitOwner = totalHeldBytes.get() / 2 < memory.getLimitBytes() && memory.tryAcquireOvercommit(this);
         return overcommitOwner;
     }
 

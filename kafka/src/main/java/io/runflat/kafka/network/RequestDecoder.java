@@ -23,7 +23,8 @@ final class RequestDecoder {
             RequestHeaderData header,
             ApiMessage body,
             IntArrayList recordRanges,
-            long heapBytes) {}
+            long heapBytes,
+            long contentBytes) {}
 
     private RequestDecoder() {}
 
@@ -61,7 +62,8 @@ final class RequestDecoder {
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
         ApiMessage body = api.key().messageType.newRequest();
         body.read(reader, version);
-        return new DecodedRequest(api, header, body, reader.getRecordRanges(), reader.estimateHeapBytes());
+        return new DecodedRequest(
+                api, header, body, reader.getRecordRanges(), reader.estimateHeapBytes(), reader.getContentBytes());
     }
 
     private static DecodedRequest wrapRawToken(ByteBuf frame, ApiRegistry registry) {
@@ -71,7 +73,8 @@ final class RequestDecoder {
                 new RequestHeaderData().setRequestApiKey(apiKey),
                 new SaslAuthenticateRequestData().setAuthBytes(ByteBufUtil.getBytes(frame)),
                 new IntArrayList(),
-                0);
+                frame.readableBytes(),
+                frame.readableBytes());
     }
 
     /** A client that is newer than the broker expects a version 0 response and retries on the same connection. */
@@ -89,6 +92,7 @@ final class RequestDecoder {
                 new RequestHeaderData().setRequestApiKey(api.key().id).setCorrelationId(correlationId),
                 new ApiVersionsRequestData(),
                 new IntArrayList(),
+                0,
                 0);
     }
 }

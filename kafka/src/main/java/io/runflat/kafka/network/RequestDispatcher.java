@@ -97,7 +97,7 @@ final class RequestDispatcher {
             return;
         }
         RequestHeap heap = new RequestHeap(budget);
-        if (heap.tryReserveRequest(decoded.heapBytes(), !responses.isEmpty())) {
+        if (heap.tryReserveRequest(decoded.heapBytes(), decoded.contentBytes(), !responses.isEmpty())) {
             pendingFrame = null;
             startRequest(frame, decoded, requestClass, heap, false);
         } else {

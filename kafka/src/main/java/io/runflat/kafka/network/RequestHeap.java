@@ -10,6 +10,9 @@ final class RequestHeap {
     /** A connection with nothing in flight may always send this much, so {@code max.connections} bounds the total. */
     private static final long MAX_TINY_REQUEST_BYTES = 64 * BYTES_PER_FIELD;
 
+    /** Fields take far less than their estimate, but strings and byte arrays do not. */
+    private static final long MAX_TINY_CONTENT_BYTES = 2048;
+
     private static final long MAX_SMALL_REQUEST_BYTES = 1_000 * BYTES_PER_FIELD;
 
     private final MemoryBudget budget;
@@ -26,11 +29,12 @@ final class RequestHeap {
     }
 
     /** Small requests that are not pipelined may exceed the limit by half, so large requests cannot exclude them. */
-    boolean tryReserveRequest(long byteCount, boolean pipelined) {
+    boolean tryReserveRequest(long byteCount, long contentBytes, boolean pipelined) {
         if (pipelined || byteCount > MAX_SMALL_REQUEST_BYTES) {
             return tryReserveBytes(byteCount);
         }
-        return byteCount <= MAX_TINY_REQUEST_BYTES || tryReserveBytes(byteCount, budget.getLimitBytes() / 2 * 3);
+        return (byteCount <= MAX_TINY_REQUEST_BYTES && contentBytes <= MAX_TINY_CONTENT_BYTES)
+                || tryReserveBytes(byteCount, budget.getLimitBytes() / 2 * 3);
     }
 
     boolean tryReserveBytes(long byteCount) {

@@ -3,10 +3,13 @@ package io.runflat.kafka.network;
 import io.runflat.common.MalformedDataException;
 import io.runflat.kafka.protocol.ProtocolStrings;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds one frame to the generated decoders. It limits the number of decoded fields, because a field of one byte can
@@ -25,6 +28,12 @@ final class RequestReader extends ByteBufferAccessor {
     private int fieldCount;
     private long copiedBytes;
 
+    /** The tags and sizes of unknown tagged fields. They count toward the limits of decoding, but retain no heap. */
+    private int skippedFieldCount;
+
+    /** What strings take beyond their encoded size: one character outside Latin-1 makes each take two bytes. */
+    private long stringExpansionBytes;
+
     RequestReader(ByteBuffer frame, long maxHeapBytes, CollisionGuard guard) {
         super(frame);
         this.guard = guard;
@@ -32,7 +41,12 @@ final class RequestReader extends ByteBufferAccessor {
     }
 
     long estimateHeapBytes() {
-        return (long) fieldCount * RequestHeap.BYTES_PER_FIELD + copiedBytes;
+        return (long) (fieldCount - skippedFieldCount) * RequestHeap.BYTES_PER_FIELD + getContentBytes();
+    }
+
+    /** The part of the estimate that is strings and byte arrays. */
+    long getContentBytes() {
+        return copiedBytes + stringExpansionBytes;
     }
 
     /** The index and the length of each non-null records field, in wire order. */
@@ -56,7 +70,19 @@ final class RequestReader extends ByteBufferAccessor {
         return Math.min(super.remaining(), MAX_ARRAY_LENGTH);
     }
 
-    /** Strings and unknown tagged fields. Only a Produce frame can be large enough to reach the limit. */
+    /** No handler reads these fields, and any part of a request that outlives it would retain them. */
+    @Override
+    public @Nullable List<RawTaggedField> readUnknownTaggedField(
+            @Nullable List<RawTaggedField> fields, int tag, int size) {
+        if (size < 0) {
+            throw new MalformedDataException("tagged field " + tag + " has the size " + size);
+        }
+        buffer().position(Math.addExact(buffer().position(), size));
+        skippedFieldCount += 2;
+        return fields;
+    }
+
+    /** Strings and byte arrays. Only a Produce frame can be large enough to reach the limit. */
     @Override
     public byte[] readArray(int length) {
         copiedBytes += length;
@@ -75,6 +101,7 @@ final class RequestReader extends ByteBufferAccessor {
         if (!ProtocolStrings.isEncodable(text)) {
             throw new MalformedDataException("a string of " + length + " bytes is not UTF-8");
         }
+        stringExpansionBytes += Math.max(ProtocolStrings.estimateHeapBytes(text) - length, 0);
         return guard.recordKey(text);
     }
 
@@ -109,7 +136,7 @@ final class RequestReader extends ByteBufferAccessor {
     }
 
     private void checkHeap() {
-        if (estimateHeapBytes() > maxHeapBytes) {
+        if (estimateHeapBytes() + (long) skippedFieldCount * RequestHeap.BYTES_PER_FIELD > maxHeapBytes) {
             throw new SizeLimitException("an estimated heap above " + maxHeapBytes + " bytes");
         }
         guard.checkTimeout();

@@ -2,15 +2,14 @@ package io.runflat.kafka.produce;
 
 import io.runflat.common.Clock;
 import io.runflat.common.PartitionId;
+import io.runflat.kafka.network.HeldBatchMemory;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.network.RequestMetrics;
 import io.runflat.kafka.protocol.BrokerAddress;
 import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.LeaderHint;
 import io.runflat.kafka.protocol.Partitions;
-import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.PartitionError;
-import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shards;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,11 +45,11 @@ final class ProduceOperation {
 
     private final int timeoutMs;
     private final long arrivalTimeMs;
+    private final RequestTiming timing;
     private final ProduceResponseData response = new ProduceResponseData();
     private final AtomicInteger unappendedPartCount = new AtomicInteger(1);
     private final AtomicInteger incompletePartCount = new AtomicInteger(1);
     private volatile @Nullable Errors lastError;
-    private volatile long responseTimeMs = Long.MAX_VALUE;
 
     ProduceOperation(
             ProduceRequestData data, InFlightRequest request, Shards shards, AtomicLong lastCommittedArrivalMs) {
@@ -74,6 +73,7 @@ final class ProduceOperation {
         // Kafka applies the request's timeout only to acks=all, so clients may send any value with the other settings.
         this.timeoutMs = acks == -1 ? Math.clamp(data.timeoutMs(), MIN_TIMEOUT_MS, MAX_TIMEOUT_MS) : MAX_TIMEOUT_MS;
         this.arrivalTimeMs = getClock().getMonotonicMs();
+        this.timing = new RequestTiming(arrivalTimeMs, software.reversesRetries());
         response.setThrottleTimeMs(request.chargeProduceQuota());
     }
 
@@ -97,9 +97,12 @@ final class ProduceOperation {
         return arrivalTimeMs;
     }
 
-    /** When a response with an error was written; {@link Long#MAX_VALUE} until then. */
-    long getResponseTimeMs() {
-        return responseTimeMs;
+    RequestTiming getTiming() {
+        return timing;
+    }
+
+    HeldBatchMemory getHeldBatches() {
+        return request.getConnection().getHeldBatches();
     }
 
     void recordCommittedBatches() {
@@ -109,10 +112,6 @@ final class ProduceOperation {
     /** An early error only adds a backoff, unless the connection has other partitions that still commit. */
     boolean shouldFailDuringStall(long stallStartMs) {
         return software.retriesPartitionsIndependently() && lastCommittedArrivalMs.get() >= stallStartMs;
-    }
-
-    AppendOrigin createOrigin(RefusalHistory refusals) {
-        return new AppendOrigin(refusals, arrivalTimeMs, this::getResponseTimeMs, software.reversesRetries());
     }
 
     /** Returns the response's error for one that a partition reported. */
@@ -176,7 +175,7 @@ final class ProduceOperation {
         }
         Errors error = lastError;
         if (error != null) {
-            request.setWriteListener(() -> responseTimeMs = getClock().getMonotonicMs());
+            request.setWriteListener(() -> timing.setResponseTimeMs(getClock().getMonotonicMs()));
         }
         if (acks != 0) {
             request.sendResponse(response);
@@ -185,8 +184,6 @@ final class ProduceOperation {
         } else {
             request.closeConnection("Produce with acks=0 failed with " + error);
         }
-        // The connection's RefusalHistory can keep a reference to this operation for as long as the connection is idle.
-        response.responses().clear();
     }
 
     private synchronized void addEndpoint(BrokerAddress broker) {

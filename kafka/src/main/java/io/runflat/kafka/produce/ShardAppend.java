@@ -56,7 +56,7 @@ final class ShardAppend {
     ShardAppend(ProduceOperation operation, ValidationQueue queue) {
         this.operation = operation;
         this.queue = queue;
-        this.origin = operation.createOrigin(queue.getRefusals());
+        this.origin = operation.getTiming().createOrigin(queue.getRefusals());
     }
 
     /** {@code earlierRefusal} is from the time before the partition existed. */
@@ -151,6 +151,7 @@ final class ShardAppend {
         private final PartitionProduceResponse response;
         private ApiError validationError = ApiError.NONE;
         private @Nullable Partition partition;
+        private @Nullable ByteBuf batchCopy;
 
         Batch(
                 PartitionId partitionId,
@@ -190,7 +191,7 @@ final class ShardAppend {
             partition = queue.getShard().findPartition(partitionId);
             RefusalHistory refusals = origin.refusals();
             if (earlierRefusal != null) {
-                AppendOrigin earlierOrigin = earlierRefusal.operation().createOrigin(refusals);
+                AppendOrigin earlierOrigin = earlierRefusal.request().createOrigin(refusals);
                 refusals.recordRefusal(partitionId, earlierRefusal.batch(), RefusalHistory.NO_EPOCH, earlierOrigin);
             }
             if (validationError.isFailure()) {
@@ -223,6 +224,20 @@ final class ShardAppend {
         }
 
         @Override
+        public ByteBuf copyBatch(ByteBuf source, int index, int length) {
+            batchCopy = operation.getHeldBatches().copyBatch(source, index, length);
+            return batchCopy;
+        }
+
+        @Override
+        public void releaseBatchCopy() {
+            if (batchCopy != null) {
+                operation.getHeldBatches().releaseCopy(batchCopy);
+                batchCopy = null;
+            }
+        }
+
+        @Override
         public void setLogAppendTime(long timestampMs) {
             response.setLogAppendTimeMs(timestampMs);
         }
@@ -248,6 +263,7 @@ final class ShardAppend {
         }
 
         private void completeBatch() {
+            releaseBatchCopy();
             if (++completedCount == batches.size()) {
                 recordMetrics();
                 operation.onPartComplete();

@@ -16,7 +16,7 @@ final class UnresolvedRefusals {
     /** Bounds what an idle connection retains. */
     static final int MAX_PARTITION_COUNT = 1_024;
 
-    record Refusal(BatchIdentity batch, ProduceOperation operation) {}
+    record Refusal(BatchIdentity batch, RequestTiming request) {}
 
     private record Key(TopicReference topic, int partitionIndex) {}
 
@@ -29,7 +29,7 @@ final class UnresolvedRefusals {
         }
         BatchIdentity identity = batch.readIdentity();
         if (!identity.isIdempotent() && topic.name().length() <= TopicNames.MAX_LENGTH) {
-            refusals.putIfAbsent(new Key(topic, partitionIndex), new Refusal(identity, operation));
+            refusals.putIfAbsent(new Key(topic, partitionIndex), new Refusal(identity, operation.getTiming()));
         }
         return true;
     }
@@ -43,7 +43,7 @@ final class UnresolvedRefusals {
     void removeExpired(ProduceOperation next) {
         if (!refusals.isEmpty()) {
             long thresholdMs = next.getArrivalTimeMs() - RefusalHistory.TRANSIT_TIME_MS;
-            refusals.values().removeIf(refusal -> refusal.operation.getResponseTimeMs() <= thresholdMs);
+            refusals.values().removeIf(refusal -> refusal.request.getResponseTimeMs() <= thresholdMs);
         }
     }
 }

@@ -4,9 +4,15 @@ import io.netty.buffer.ByteBufUtil;
 
 /** The protocol's limit for strings. */
 public final class ProtocolStrings {
+
     private ProtocolStrings() {}
 
     public static boolean isEncodable(String text) {
         return text.length() <= Short.MAX_VALUE / 3 || ByteBufUtil.utf8Bytes(text) <= Short.MAX_VALUE;
+    }
+
+    /** Returns the heap of the characters. The JVM stores two bytes for each, unless all are Latin-1. */
+    public static int estimateHeapBytes(String text) {
+        return text.chars().allMatch(character -> character <= 0xff) ? text.length() : 2 * text.length();
     }
 }

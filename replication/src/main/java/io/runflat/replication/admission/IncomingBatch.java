@@ -1,7 +1,6 @@
 package io.runflat.replication.admission;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -85,7 +84,7 @@ final class IncomingBatch implements AppendCallback {
     }
 
     void copyBytes() {
-        source = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));
+        source = callback.copyBatch(source, index, length);
         index = 0;
     }
 
@@ -97,6 +96,7 @@ final class IncomingBatch implements AppendCallback {
     void recordAcceptance() {
         source = Unpooled.EMPTY_BUFFER;
         search = null;
+        callback.releaseBatchCopy();
         if (origin != null) {
             origin.refusals().recordAcceptance(partitionId, identity);
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's held batches, in arrival order. The connections' in-flight limits bound their bytes. */
+/** A partition's held batches, in arrival order. Their callbacks own their bytes and account for them. */
 final class WaitingBatches {
     private final Set<Wait> reasons = EnumSet.noneOf(Wait.class);
     private final Set<@Nullable RefusalHistory> blockedConnections = new HashSet<>(0);

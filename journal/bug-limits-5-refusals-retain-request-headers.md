@@ -1,0 +1,13 @@
+# Refusals retained their requests
+
+**Found by** a tester (a model), with real processes.
+
+**How it showed.** 16 idle connections, each with 1,024 refused requests and a client ID of 32,000 bytes, ended a 2 GiB broker.
+
+**Cause.** `RefusalHistory` and `UnresolvedRefusals` kept the whole `ProduceOperation` to read its response time.
+
+**Fix.** They keep a `RequestTiming`, which has two times and a flag.
+
+**Test.** `RetainedHeapTest.refusalsRetainNoRequestHeader`.
+
+**Cost.** None measured.

@@ -1,0 +1,81 @@
+package io.runflat.kafka;
+
+import static io.runflat.kafka.TestBatches.createBatch;
+import static io.runflat.kafka.TestRequests.createProduce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.replication.PartitionError;
+import java.util.Arrays;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class HeldBatchTest extends ProduceFixture {
+    private static final byte[] BATCH = createBatch(1_000_000);
+
+    @Test
+    void heldBatchIsChargedUntilItsAppend() {
+        partition.holdsBatches = true;
+        partition.autoCommit = false;
+        sendBatches(client, 1);
+        assertThat(broker.getUsedBytes(Pool.REQUESTS)).isEqualTo(BATCH.length);
+
+        partition.appendHeldBatches();
+        assertThat(client.hasResponseWithin(100)).isFalse();
+        assertThat(partition.batches).hasSize(1);
+        assertThat(broker.getUsedBytes(Pool.REQUESTS)).isZero();
+    }
+
+    @Test
+    void refusalReleasesAHeldBatch() {
+        partition.holdsBatches = true;
+        sendBatches(client, 1);
+
+        partition.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
+        partition.appendHeldBatches();
+
+        assertThat(getError(receiveResults().getFirst())).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(broker.getUsedBytes(Pool.REQUESTS)).isZero();
+    }
+
+    @Test
+    void backlogStopsOnlyTheConnectionsThatCauseIt() {
+        partition.holdsBatches = true;
+        sendBatches(client, 3);
+        assertThat(client.channel.config().isAutoRead()).isFalse();
+
+        TestClient otherClient = broker.connectClient();
+        var otherTopic = broker.createTopic("other", 1);
+        broker.getPartition(otherTopic, 0).autoCommit = false;
+        otherClient.sendRequest(createProduce(otherTopic, createBatch(10)), 7);
+        broker.scheduler.runForMs(100);
+        assertThat(otherClient.channel.config().isAutoRead()).isTrue();
+
+        partition.appendHeldBatches();
+        broker.scheduler.runForMs(100);
+        assertThat(client.channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void largeRequestWaitsWithoutATimeoutWhileHeldBatchesFillThePoolTwice() {
+        partition.holdsBatches = true;
+        for (int i = 0; i < 9; i++) {
+            sendBatches(broker.connectClient(), 1);
+        }
+
+        client.sendBytes(Arrays.copyOf(client.encodeRequest(createProduce(topic, BATCH), 7), 1_000));
+
+        assertThat(client.isClosedWithin(45_000)).isFalse();
+        assertThat(client.channel.config().isAutoRead()).isFalse();
+        partition.appendHeldBatches();
+        broker.scheduler.runForMs(100);
+        assertThat(client.channel.config().isAutoRead()).isTrue();
+    }
+
+    private void sendBatches(TestClient sender, int batchCount) {
+        for (int i = 0; i < batchCount; i++) {
+            sender.sendRequest(createProduce(topic, BATCH), 7);
+        }
+        broker.scheduler.runForMs(100);
+    }
+}
