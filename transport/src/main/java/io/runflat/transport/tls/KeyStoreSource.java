@@ -84,8 +84,8 @@ final class KeyStoreSource {
         }
     }
 
-    static boolean hasSameContent(@Nullable KeyStoreSource first, @Nullable KeyStoreSource second) {
-        return Arrays.equals(first == null ? null : first.bytes, second == null ? null : second.bytes);
+    boolean hasSameContent(KeyStoreSource other) {
+        return Arrays.equals(bytes, other.bytes);
     }
 
     /** Returns the only private key, after checking that it belongs to a certificate that is valid now. */
@@ -96,7 +96,7 @@ final class KeyStoreSource {
             checkValidity(certificate);
             checkKeyPair(entry.getPrivateKey(), certificate.getPublicKey());
             return entry;
-        } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+        } catch (GeneralSecurityException | IOException | RuntimeException e) {
             throw createLoadException(e);
         }
     }
@@ -117,11 +117,12 @@ final class KeyStoreSource {
                 throw new KeyStoreException("it has no certificate, or needs a password");
             }
             return certificates;
-        } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+        } catch (GeneralSecurityException | IOException | RuntimeException e) {
             throw createLoadException(e);
         }
     }
 
+    /** The JDK's parsers also throw unchecked exceptions for malformed content. */
     private IOException createLoadException(Exception cause) {
         return new IOException(
                 "Cannot load " + description + ": "
@@ -149,6 +150,9 @@ final class KeyStoreSource {
         List<KeyStore.Entry> entries = new ArrayList<>();
         for (String alias : Collections.list(store.aliases())) {
             if (store.entryInstanceOf(alias, KeyStore.PrivateKeyEntry.class)) {
+                if (store.getCertificateChain(alias) == null) {
+                    throw new KeyStoreException("its private key has no certificate");
+                }
                 entries.add(store.getEntry(
                         alias, new KeyStore.PasswordProtection(keyPassword != null ? keyPassword : password)));
             }

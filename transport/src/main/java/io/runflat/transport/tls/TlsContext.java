@@ -11,9 +11,12 @@ import io.netty.handler.ssl.SslProvider;
 import io.runflat.common.Endpoint;
 import java.io.IOException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -32,29 +35,46 @@ public final class TlsContext {
     private final TlsSettings settings;
     private final ClientAuth clientAuth;
     private volatile Material material;
-    private @Nullable String reportedProblem;
 
-    /** {@code server} and {@code certificate} are null without a key store. */
+    /** The last warning for each kind of store. */
+    private final Map<String, String> reportedProblems = new HashMap<>();
+
+    private record Identity(KeyStoreSource source, PrivateKey key, List<X509Certificate> chain) {}
+
+    private record Trust(KeyStoreSource source, List<X509Certificate> certificates) {}
+
+    /** {@code identity} and {@code server} are null without a key store. */
     private record Material(
-            @Nullable KeyStoreSource keyStore,
-            @Nullable KeyStoreSource trustStore,
-            @Nullable X509Certificate certificate,
+            @Nullable Identity identity,
+            @Nullable Trust trust,
             @Nullable SslContext server,
             SslContext client) {}
+
+    private interface StoreReload {
+        /** Returns null if the store is unchanged. */
+        @Nullable
+        Material loadMaterial() throws IOException;
+    }
 
     private TlsContext(TlsSettings settings, ClientAuth clientAuth) throws IOException {
         this.settings = settings;
         this.clientAuth = clientAuth;
-        this.material = createMaterial(settings, clientAuth, readKeyStore(settings), readTrustStore(settings));
+        KeyStoreSource keyStore = readKeyStore(settings);
+        KeyStoreSource trustStore = readTrustStore(settings);
+        this.material = createMaterial(
+                settings,
+                clientAuth,
+                keyStore == null ? null : parseIdentity(settings, keyStore),
+                trustStore == null ? null : parseTrust(trustStore));
     }
 
     /** @throws IOException with a message that names the setting and contains no secret */
     public static TlsContext loadForListener(TlsSettings settings, ClientAuth clientAuth) throws IOException {
         TlsContext context = new TlsContext(settings, clientAuth);
-        if (context.material.keyStore() == null) {
+        if (context.material.identity() == null) {
             throw new IOException("Missing ssl.keystore.location: TLS needs a private key and a certificate");
         }
-        if (clientAuth != ClientAuth.NONE && context.material.trustStore() == null) {
+        if (clientAuth != ClientAuth.NONE && context.material.trust() == null) {
             // The JVM's default would accept every certificate of a public authority as an identity.
             throw new IOException(
                     "Missing ssl.truststore.location: the listener verifies the certificates of its peers");
@@ -85,7 +105,7 @@ public final class TlsContext {
 
     /** The current certificate of a listener. */
     public X509Certificate getCertificate() {
-        return Objects.requireNonNull(material.certificate());
+        return Objects.requireNonNull(material.identity()).chain().getFirst();
     }
 
     public SslHandler createServerHandler(ByteBufAllocator allocator) {
@@ -96,25 +116,46 @@ public final class TlsContext {
         return material.client().newHandler(allocator, peer.host(), peer.port());
     }
 
-    /** Gives new connections the files' current content, unless it is invalid. Called by one thread that may block. */
+    /**
+     * Gives new connections the current content of each store, unless that store is invalid. Called by one thread that may
+     * block.
+     */
     public void reloadIfChanged(String listenerName) {
+        reloadStore(listenerName, "trust store", () -> {
+            KeyStoreSource source = readTrustStore(settings);
+            return source == null
+                            || source.hasSameContent(
+                                    Objects.requireNonNull(material.trust()).source())
+                    ? null
+                    : createMaterial(settings, clientAuth, material.identity(), parseTrust(source));
+        });
+        reloadStore(listenerName, "key store", () -> {
+            KeyStoreSource source = readKeyStore(settings);
+            return source == null
+                            || source.hasSameContent(
+                                    Objects.requireNonNull(material.identity()).source())
+                    ? null
+                    : createMaterial(settings, clientAuth, parseIdentity(settings, source), material.trust());
+        });
+    }
+
+    private void reloadStore(String listenerName, String storeName, StoreReload reload) {
         try {
-            KeyStoreSource keyStore = readKeyStore(settings);
-            KeyStoreSource trustStore = readTrustStore(settings);
-            if (!KeyStoreSource.hasSameContent(keyStore, material.keyStore())
-                    || !KeyStoreSource.hasSameContent(trustStore, material.trustStore())) {
-                material = createMaterial(settings, clientAuth, keyStore, trustStore);
+            Material reloaded = reload.loadMaterial();
+            if (reloaded != null) {
+                material = reloaded;
                 LOG.info(
-                        "Reloaded the TLS files of listener {}; its certificate expires at {}",
+                        "Reloaded the TLS files of listener {}, whose {} changed; its certificate expires at {}",
                         listenerName,
+                        storeName,
                         getCertificate().getNotAfter().toInstant());
             }
-            reportedProblem = null;
+            reportedProblems.remove(storeName);
         } catch (IOException e) {
-            if (!Objects.equals(reportedProblem, e.getMessage())) {
-                LOG.warn("Listener {} keeps its previous TLS files. {}", listenerName, e.getMessage());
+            String problem = String.valueOf(e.getMessage());
+            if (!problem.equals(reportedProblems.put(storeName, problem))) {
+                LOG.warn("Listener {} keeps its previous TLS files for the {}. {}", listenerName, storeName, problem);
             }
-            reportedProblem = e.getMessage();
         }
     }
 
@@ -127,48 +168,52 @@ public final class TlsContext {
         return KeyStoreSource.readSource(settings, "ssl.truststore", "ssl.truststore.certificates");
     }
 
-    private static Material createMaterial(
-            TlsSettings settings,
-            ClientAuth clientAuth,
-            @Nullable KeyStoreSource keyStore,
-            @Nullable KeyStoreSource trustStore)
-            throws IOException {
-        List<X509Certificate> trusted = trustStore == null ? null : trustStore.parseTrustedCertificates();
-        SslContextBuilder client = SslContextBuilder.forClient()
-                .endpointIdentificationAlgorithm(settings.isHostNameVerified() ? "HTTPS" : null);
-        if (keyStore == null) {
-            return new Material(null, trustStore, null, null, buildContext(client, settings, trusted));
-        }
-        KeyStore.PrivateKeyEntry identity = keyStore.parseIdentity(
+    private static Identity parseIdentity(TlsSettings settings, KeyStoreSource source) throws IOException {
+        KeyStore.PrivateKeyEntry entry = source.parseIdentity(
                 settings.findValue("ssl.key.password").map(String::toCharArray).orElse(null));
-        List<X509Certificate> chain = Arrays.stream(identity.getCertificateChain())
-                .map(X509Certificate.class::cast)
-                .toList();
-        SslContextBuilder server =
-                SslContextBuilder.forServer(identity.getPrivateKey(), chain).clientAuth(clientAuth);
-        return new Material(
-                keyStore,
-                trustStore,
-                chain.getFirst(),
-                buildContext(server, settings, trusted),
-                buildContext(client.keyManager(identity.getPrivateKey(), chain), settings, trusted));
+        return new Identity(
+                source,
+                entry.getPrivateKey(),
+                Arrays.stream(entry.getCertificateChain())
+                        .map(X509Certificate.class::cast)
+                        .toList());
     }
 
-    private static SslContext buildContext(
-            SslContextBuilder builder, TlsSettings settings, @Nullable List<X509Certificate> trusted)
+    private static Trust parseTrust(KeyStoreSource source) throws IOException {
+        return new Trust(source, source.parseTrustedCertificates());
+    }
+
+    private static Material createMaterial(
+            TlsSettings settings, ClientAuth clientAuth, @Nullable Identity identity, @Nullable Trust trust)
             throws IOException {
-        if (trusted != null) {
-            builder.trustManager(trusted);
-        }
-        settings.findList("ssl.cipher.suites").ifPresent(builder::ciphers);
         try {
-            return builder.sslProvider(getProvider())
-                    .protocols(settings.findList("ssl.enabled.protocols").orElse(DEFAULT_PROTOCOLS))
-                    .build();
-        } catch (SSLException | IllegalArgumentException e) {
+            SslContextBuilder client = SslContextBuilder.forClient()
+                    .endpointIdentificationAlgorithm(settings.isHostNameVerified() ? "HTTPS" : null);
+            if (identity == null) {
+                return new Material(null, trust, null, buildContext(client, settings, trust));
+            }
+            SslContextBuilder server = SslContextBuilder.forServer(identity.key(), identity.chain())
+                    .clientAuth(clientAuth);
+            return new Material(
+                    identity,
+                    trust,
+                    buildContext(server, settings, trust),
+                    buildContext(client.keyManager(identity.key(), identity.chain()), settings, trust));
+        } catch (SSLException | RuntimeException e) {
             throw new IOException(
                     "Cannot set up TLS with these keys, ssl.enabled.protocols and ssl.cipher.suites: " + e.getMessage(),
                     e);
         }
+    }
+
+    private static SslContext buildContext(SslContextBuilder builder, TlsSettings settings, @Nullable Trust trust)
+            throws SSLException {
+        if (trust != null) {
+            builder.trustManager(trust.certificates());
+        }
+        settings.findList("ssl.cipher.suites").ifPresent(builder::ciphers);
+        return builder.sslProvider(getProvider())
+                .protocols(settings.findList("ssl.enabled.protocols").orElse(DEFAULT_PROTOCOLS))
+                .build();
     }
 }
