@@ -110,7 +110,7 @@ public final class NodeSecurity {
             if (getProtocol(listenerName).usesSasl()) {
                 return ClientAuth.NONE;
             }
-            if (listenerName.equals(listeners.internalName()) && restrictsOtherListener()) {
+            if (listenerName.equals(listeners.internalName()) && restrictsClients()) {
                 return ClientAuth.REQUIRE;
             }
         }
@@ -121,12 +121,12 @@ public final class NodeSecurity {
         };
     }
 
-    /** If so, the inter-broker listener must not be a way for anonymous clients around that listener's authentication. */
-    private boolean restrictsOtherListener() {
-        return listeners.bound().keySet().stream()
-                .filter(name -> !name.equals(listeners.internalName()))
-                .anyMatch(name -> values.findValue(SecuritySettings.AUTHORIZER).isPresent()
-                        || createListenerPolicy(name).isAuthenticating());
+    /** If so, the inter-broker listener must not admit anonymous clients. */
+    private boolean restrictsClients() {
+        return values.findValue(SecuritySettings.AUTHORIZER).isPresent()
+                || listeners.bound().keySet().stream()
+                        .filter(name -> !name.equals(listeners.internalName()))
+                        .anyMatch(name -> createListenerPolicy(name).isAuthenticating());
     }
 
     /** A misspelled listener name would silently drop a protection. */

@@ -26,7 +26,7 @@ public final class PropertiesFile {
             public synchronized @Nullable Object put(Object key, Object value) {
                 String text = value.toString().strip();
                 String previous = entries.put(key.toString(), text);
-                if (previous != null && !previous.equals(text)) {
+                if (previous != null && !previous.equals(text) && !MisplacedSecrets.isPemLine(key.toString())) {
                     warningHandler.accept(key + " is set more than once; the last value applies");
                 }
                 return previous;

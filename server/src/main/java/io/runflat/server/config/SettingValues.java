@@ -30,19 +30,29 @@ final class SettingValues {
 
     /** @throws ConfigException that lists every unknown, invalid and missing setting */
     static SettingValues validateEntries(Map<String, String> entries, Consumer<String> warningHandler) {
-        if (entries.keySet().stream().anyMatch(key -> key.startsWith("-----END"))) {
-            // Each line of the key would be reported as an unknown setting.
-            throw new ConfigException("PEM text spans several lines; end each line but the last with a backslash");
-        }
         SettingValues values = new SettingValues();
         List<String> problems = new ArrayList<>();
-        entries.forEach((key, text) -> {
+        String position = "at the start of the file";
+        boolean followsSecret = false;
+        boolean hasPemLines = entries.keySet().stream().anyMatch(MisplacedSecrets::isPemLine);
+        for (Map.Entry<String, String> entry : entries.entrySet()) {
+            String key = entry.getKey();
+            Matcher override = OVERRIDE_KEY.matcher(key);
+            String name = override.matches() ? override.group(2) : key;
+            boolean isKnown = Settings.findSetting(name) != null || UnknownSettings.isKafkaSetting(key);
+            if (!isKnown && (followsSecret || hasPemLines)) {
+                problems.add(UnknownSettings.createRedactedError(name, position).getMessage());
+                followsSecret = true;
+                continue;
+            }
+            position = isKnown ? "after " + Setting.escapeInvisible(key) : position;
+            followsSecret = MisplacedSecrets.startsSecret(key, entry.getValue());
             try {
-                values.addEntry(key, text, warningHandler);
+                values.addEntry(key, entry.getValue(), warningHandler);
             } catch (ConfigException e) {
                 problems.add(e.getMessage());
             }
-        });
+        }
         for (Setting<?> setting : Settings.getAllSettings()) {
             if (setting.isRequired() && !entries.containsKey(setting.name())) {
                 problems.add("Missing " + setting.name() + ": expected "
@@ -141,6 +151,10 @@ final class SettingValues {
             // Kafka has many overrides that mean nothing here, but a misspelled TLS override must not be ignored.
             UnknownSettings.checkKey(setting == null && name.startsWith("ssl.") ? name : key, warningHandler);
             return;
+        }
+        if (!setting.isSecret() && MisplacedSecrets.containsSecret(text)) {
+            throw new ConfigException("Invalid " + key + ": its value contains a private key or a secret setting;"
+                    + " a backslash at the end of a line joins it with the next");
         }
         Map<String, String> target = override.matches()
                 ? listenerOverrides.computeIfAbsent(override.group(1).toUpperCase(Locale.ROOT), _ -> new HashMap<>())

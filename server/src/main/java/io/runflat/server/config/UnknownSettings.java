@@ -37,6 +37,23 @@ final class UnknownSettings {
 
     private UnknownSettings() {}
 
+    /** Returns whether {@code key} is the name of a Kafka setting, which a message may therefore print. */
+    static boolean isKafkaSetting(String key) {
+        return REFUSAL_REASONS.containsKey(key)
+                || REPLACEMENTS.containsKey(key)
+                || KAFKA_SETTINGS.stream()
+                        .anyMatch(known -> known.endsWith(".") ? key.startsWith(known) : key.equals(known));
+    }
+
+    /** Returns the error for a key that may be part of a secret. {@code position} says where it is. */
+    static ConfigException createRedactedError(String key, String position) {
+        return new ConfigException("Unknown setting " + position + ", not shown because it may be part of a secret; "
+                + findSimilarName(key.substring(0, Math.min(key.length(), MAX_KEY_LENGTH)))
+                        .map(similar -> "did you mean " + similar + "?")
+                        .orElse("if a value spans several lines, end each line but the last with a backslash,"
+                                + " with no space after it"));
+    }
+
     /** Warns about a Kafka setting that has no meaning here, and throws {@link ConfigException} for any other key. */
     static void checkKey(String key, Consumer<String> warningHandler) {
         String name = Setting.escapeInvisible(key.substring(0, Math.min(key.length(), MAX_KEY_LENGTH)));
@@ -44,8 +61,7 @@ final class UnknownSettings {
             throw new ConfigException("Unsupported setting " + name + ": " + REFUSAL_REASONS.get(key));
         } else if (REPLACEMENTS.containsKey(key)) {
             warningHandler.accept(name + " is a Kafka setting that is ignored; Runflat reads " + REPLACEMENTS.get(key));
-        } else if (KAFKA_SETTINGS.stream()
-                .anyMatch(known -> known.endsWith(".") ? key.startsWith(known) : key.equals(known))) {
+        } else if (isKafkaSetting(key)) {
             warningHandler.accept(name + " is a Kafka setting that has no meaning in Runflat, and is ignored");
         } else if (key.indexOf('\0') >= 0) {
             throw new ConfigException("The file has NUL characters; save it with the encoding UTF-8, not UTF-16");

@@ -36,6 +36,13 @@ class NodeSecurityTest {
             sasl.enabled.mechanisms=GSSAPI | other mechanisms are not supported
             sasl.bootstrap.password=s3cret # "x" | together with sasl.bootstrap.password
             MIIEvQs3cret=&-----END=PRIVATE KEY----- | end each line but the last with a backslash
+            ssl.keystore.key=-----BEGIN PRIVATE KEY-----&MIGHs3cretAgEA-----END=PRIVATE KEY----- | with no space after it
+            MIGHAgEAMBMGByqGSM49s3cretAgEGCCqG= | after super.users
+            sasl.bootstrap.password=&s3cret=&s3cret.two=x | after sasl.bootstrap.password
+            ssl.key.pasword=-----BEGIN&s3cret= | did you mean ssl.key.password?
+            sasl.bootstrap.password=x&num.partitons=1 | did you mean num.partitions?
+            node.id=1ssl.key.password=s3cret | Invalid node.id
+            ssl.keystore.location=-----BEGIN PRIVATE KEY-----s3cret | Invalid ssl.keystore.location
             max.connections.per.ip.overrides=host:1 | IP_ADDRESS:COUNT
             """)
     void refusesUnsafeSettingsWithoutPrintingSecrets(String overrides, String expectedMessage) {
@@ -96,6 +103,7 @@ class NodeSecurityTest {
             listener.name.b.ssl.client.auth=none | false
             listener.security.protocol.map=A:SSL,B:SSL,CONTROLLER:SSL | false
             listeners=B://:2 | false
+            listeners=B://:2&authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer | true
             """)
     void interBrokerListenerAuthenticatesBesideOneThatDoes(String overrides, boolean authenticates) throws Exception {
         NodeConfig config = parseConfig(TLS + overrides);
