@@ -8,17 +8,23 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.placement.ReassignmentPlanner;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When and where the controller assigns substitutes, and when it retires them. */
 class SubstitutePolicyTest extends SubstituteFixture {
@@ -134,6 +140,28 @@ class SubstitutePolicyTest extends SubstituteFixture {
         assertThat(getSubstitutes()).isEmpty();
         cluster.crashBroker(1);
         assertThat(getSubstitutes()).containsExactly(new Substitute(4, 1, TEMPORARY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7})
+    void keepsTheRackOfALostMoveTarget(int brokerCount) {
+        startCluster(brokerCount, brokerId -> brokerId == 7 ? "rack-0" : "rack-" + brokerId % 3);
+        List<PartitionId> partitionIds = Stream.of("a", "b", "c", "d")
+                .map(name -> cluster.createPartition(name, 1, 2, 3))
+                .toList();
+        for (PartitionId id : partitionIds) {
+            cluster.send(new AlterReassignmentsRequest(
+                    List.of(new AlterReassignmentsRequest.Reassignment(id, List.of(1, 2, 6))), true));
+            cluster.send(cluster.createProposal(id, Action.CHANGE_ISR, List.of(1, 2, 3, 6), List.of(6)));
+        }
+        cluster.crashBroker(6);
+        runForMs(GRACE_PERIOD_MS + 1_000);
+
+        for (PartitionId id : partitionIds) {
+            PartitionInfo partition = cluster.getPartition(id);
+            assertThat(partition.replicas()).doesNotContain(4, 5);
+            assertThat(partition.replicas().contains(7)).isEqualTo(brokerCount == 7);
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses the brokers of substitutes. A substitute never shares a rack with more of the other slots than its original
@@ -45,10 +46,9 @@ public final class SubstitutePlacer {
      * over all brokers, because each must copy a whole log. Returns {@code NO_BROKER} if no broker qualifies.
      */
     public int selectBroker(PartitionInfo partition, int slot, Role role, IntPredicate isHealthy) {
-        long allowedConflictCount = countRackConflicts(partition, slot, state.getBroker(slot));
         int selectedId = neighborsByBroker.computeIfAbsent(slot, this::listNeighbors).stream()
                 .filter(broker -> canHostSlot(partition, slot, broker.id())
-                        && countRackConflicts(partition, slot, broker) <= allowedConflictCount
+                        && keepsRackSpread(partition, slot, broker)
                         && isHealthy.test(broker.id()))
                 .limit(role == Role.TEMPORARY ? TEMPORARY_SPREAD : Long.MAX_VALUE)
                 .map(BrokerInfo::id)
@@ -72,15 +72,24 @@ public final class SubstitutePlacer {
                 : substitute.originalId() == slot && substitute.role() != Role.PERMANENT;
     }
 
-    /** Counts the other slots that have a member in the rack of {@code broker}. */
-    private long countRackConflicts(PartitionInfo partition, int slot, BrokerInfo broker) {
+    /** The replicas before and after a reassignment count separately, since a move within a rack has it twice. */
+    private boolean keepsRackSpread(PartitionInfo partition, int slot, BrokerInfo broker) {
+        return Stream.<IntPredicate>of(
+                        id -> !partition.addingReplicas().contains(id), partition.targetReplicas()::contains)
+                .filter(slots -> slots.test(slot))
+                .allMatch(slots -> countRackConflicts(partition, slots, slot, broker)
+                        <= countRackConflicts(partition, slots, slot, state.getBroker(slot)));
+    }
+
+    /** Counts the other {@code slots} that have a member in the rack of {@code broker}. */
+    private long countRackConflicts(PartitionInfo partition, IntPredicate slots, int slot, BrokerInfo broker) {
         String rack = broker.rack();
         return rack == null
                 ? 0
                 : partition.replicas().stream()
                         .filter(id -> rack.equals(state.getBroker(id).rack()))
                         .map(partition::getSlot)
-                        .filter(otherSlot -> otherSlot != slot)
+                        .filter(otherSlot -> otherSlot != slot && slots.test(otherSlot))
                         .distinct()
                         .count();
     }
