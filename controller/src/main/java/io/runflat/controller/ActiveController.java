@@ -120,7 +120,7 @@ final class ActiveController {
                 state,
                 brokers::getLiveMs,
                 partitions);
-        this.reassignments = new Reassignments(state, partitions);
+        this.reassignments = new Reassignments(writer, partitions);
         this.tombstones = new TopicTombstones(writer, brokers);
         this.topics = new TopicControl(config.placementWidth(), writer, partitions, tombstones, random);
         this.topicConfigs = new TopicConfigControl(writer, partitions);
@@ -183,12 +183,17 @@ final class ActiveController {
         responses.advanceTime(elapsedMs);
     }
 
-    void handleRequest(ControllerRequest<?> body, Responder responder) {
+    /** {@code knownVersion} is the metadata version that the sender had when it sent {@code body}. */
+    void handleRequest(ControllerRequest<?> body, long knownVersion, Responder responder) {
         ControllerError error = responses.isFull()
                 ? ControllerError.THROTTLING_QUOTA_EXCEEDED
                 : EpochChecks.checkSenderIsNotAhead(state, body);
         if (error != ControllerError.NONE) {
             responder.sendFailure(error);
+            return;
+        }
+        if (isSuperseded(body, knownVersion)) {
+            responder.sendFailure(ControllerError.NOT_CONTROLLER);
             return;
         }
         switch (body) {
@@ -228,6 +233,23 @@ final class ActiveController {
         if (writer.isBatchLarge()) {
             writer.flushBatch();
         }
+    }
+
+    /**
+     * Every broker applies an admin request, or is fenced, before it is answered. So a request whose sender knew neither
+     * was sent before that answer, and could overwrite it. A sender whose client still waits sends it again. The brokers'
+     * own requests carry epochs instead.
+     */
+    private boolean isSuperseded(ControllerRequest<?> body, long knownVersion) {
+        return switch (body) {
+            case RegisterBrokerRequest _,
+                    AlterPartitionsRequest _,
+                    ReportPositionsRequest _,
+                    AllocateProducerIdsRequest _,
+                    DescribeQuorumRequest _ -> false;
+            default ->
+                knownVersion < responses.getConfirmedAdminVersion() || knownVersion < brokers.getLastFencingVersion();
+        };
     }
 
     private <R, Q extends ControllerRequest<R>> void serveRequest(

@@ -149,7 +149,7 @@ public final class Controller {
                 || request.knownVersion() > active.getAppendedVersion()) {
             responder.sendFailure(ControllerError.NOT_CONTROLLER);
         } else {
-            active.handleRequest(request.body(), responder);
+            active.handleRequest(request.body(), request.knownVersion(), responder);
         }
     }
 

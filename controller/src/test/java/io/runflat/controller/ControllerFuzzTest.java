@@ -57,7 +57,8 @@ class ControllerFuzzTest extends FuzzTest {
         long formationId = fixture.cluster.getImage().formationId();
         List<byte[]> seeds = new ArrayList<>();
         for (ControllerRequest<?> request : createRequests(fixture)) {
-            seeds.add(FuzzMessage.encodeInput(encodeMessage(new ClientMessage.Request(1, formationId, 0, request))));
+            seeds.add(FuzzMessage.encodeInput(encodeMessage(new ClientMessage.Request(
+                    1, formationId, fixture.cluster.getImage().version(), request))));
         }
         seeds.add(FuzzMessage.encodeInput(
                 encodeMessage(new ClientMessage.Subscription(formationId, 2)),

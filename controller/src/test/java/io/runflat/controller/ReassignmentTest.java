@@ -71,6 +71,20 @@ class ReassignmentTest {
     }
 
     @Test
+    void repeatedRequestDoesNotCompleteAMoveToAnIncompleteReplica() {
+        List<Integer> target = List.of(1, 2, 3, 4);
+        reassignTo(target);
+        cluster.send(cluster.createProposal(partitionId, Action.CHANGE_ISR, target, List.of(4)));
+
+        assertThat(reassignTo(target)).isEqualTo(NONE);
+
+        assertThat(getPartition().targetReplicas()).isEqualTo(target);
+        assertThat(getPartition().addingReplicas()).containsExactly(4);
+        cluster.send(cluster.createProposal(partitionId, Action.COMPLETE_REASSIGNMENT, target, List.of()));
+        assertThat(getPartition().targetReplicas()).isEmpty();
+    }
+
+    @Test
     void cancelsAtOnceBeforeAdmission() {
         assertThat(reassignTo(null)).isEqualTo(ControllerError.NO_REASSIGNMENT_IN_PROGRESS);
         reassignTo(List.of(4, 2, 3));

@@ -6,7 +6,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
-import io.runflat.controller.client.ClusterMember;
+import io.runflat.controller.client.ClusterObserver;
 import io.runflat.controller.client.ControllerClient;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.protocol.AlterPartitionsRequest;
@@ -58,7 +58,7 @@ final class TestCluster {
     private final Map<Integer, Controller> controllers = new TreeMap<>();
     private final Map<Integer, TestBroker> brokers = new TreeMap<>();
     private final EventLoop clientLoop;
-    private final ControllerClient client;
+    final ControllerClient client;
     private int leaderId;
 
     /** The controllers negotiate protocol version 1 with these endpoints. */
@@ -83,8 +83,8 @@ final class TestCluster {
         restartControllers(log, CLUSTER_ID);
         SimulatedProcess clientProcess = scheduler.createProcess("client");
         clientLoop = clientProcess.createLoop("main");
-        client = new ControllerClient(
-                VOTERS, clientLoop, network.createTransport(clientProcess, CLIENT_ENDPOINT), new ClusterMember() {});
+        client = new ClusterObserver(VOTERS, clientLoop, network.createTransport(clientProcess, CLIENT_ENDPOINT))
+                .getClient();
         client.start();
         for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
             startBroker(brokerId, createDirectory());

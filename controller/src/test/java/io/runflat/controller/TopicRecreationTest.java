@@ -49,13 +49,16 @@ class TopicRecreationTest {
         assertThat(createSuccessor().isSuccess()).isTrue();
     }
 
+    /** The controller cannot tell the refusal of a closed port from that of a firewall. */
     @Test
-    void createsSuccessorAtOnceWhenTheIsrHasCrashed() {
+    void refusedProbeDoesNotReleaseTheNameButARestartDoes() {
         cluster.crashBroker(1);
         cluster.crashBroker(2);
         cluster.send(deletion);
-        cluster.waitUntil(cluster.sendAsync(CREATION)::isDone, 100);
-        assertThat(cluster.getImage().topicsByName()).containsKey("topic");
+        assertCreationIsRefused();
+
+        cluster.restartBroker(2);
+        assertThat(createSuccessor().isSuccess()).isTrue();
     }
 
     @Test

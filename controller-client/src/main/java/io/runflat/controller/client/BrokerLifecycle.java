@@ -66,6 +66,7 @@ public final class BrokerLifecycle {
     private Phase phase = Phase.LOADING_METADATA;
     private List<DirectoryHealth> reportedHealths = List.of();
     private long startupMs;
+    private long lastFencedTimeNanos;
     private volatile long brokerEpoch = NO_EPOCH;
 
     /** {@code onFatalError} gets a message for the operator, on the control loop, when the broker must stop. */
@@ -258,6 +259,17 @@ public final class BrokerLifecycle {
             return Math.max(metadata.getVersion(), verifier.getStoredVersion());
         }
 
+        /** No update both fences and unfences a broker, because the broker must apply the former first. */
+        @Override
+        public boolean wasFencedSince(long timeNanos) {
+            return isFenced() || lastFencedTimeNanos - timeNanos > 0;
+        }
+
+        private boolean isFenced() {
+            BrokerInfo broker = metadata.getState().findBroker(identity.brokerId());
+            return broker == null || broker.fenced();
+        }
+
         @Override
         public ClientMessage.Subscription createSubscription() {
             return new ClientMessage.Subscription(verifier.getFormationId(), metadata.getVersion());
@@ -265,6 +277,9 @@ public final class BrokerLifecycle {
 
         @Override
         public void onMetadataUpdate(ControllerMessage.MetadataUpdate update) {
+            if (isFenced()) {
+                lastFencedTimeNanos = loop.getClock().getMonotonicNanos();
+            }
             update.applyTo(metadata);
             if (phase == Phase.LOADING_METADATA) {
                 phase = Phase.REGISTERING;

@@ -6,7 +6,7 @@ import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.controller.protocol.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
-/** What a broker adds to a {@link ControllerClient}. The defaults describe a tool that only sends requests. */
+/** What a broker adds to a {@link ControllerClient}. A member that sends admin requests must follow the metadata. */
 public interface ClusterMember {
     default Heartbeat createHeartbeat() {
         return new Heartbeat(0, 0, null, 0);
@@ -23,6 +23,11 @@ public interface ClusterMember {
     /** Returns the highest metadata version that this process or one of its directories has seen. */
     default long getKnownVersion() {
         return 0;
+    }
+
+    /** Returns whether the metadata has shown this broker as fenced at or after the monotonic {@code timeNanos}. */
+    default boolean wasFencedSince(long timeNanos) {
+        return false;
     }
 
     default ClientMessage.@Nullable Subscription createSubscription() {

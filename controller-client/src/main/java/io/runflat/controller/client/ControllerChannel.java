@@ -12,4 +12,18 @@ public interface ControllerChannel {
      * means that this call changed nothing.
      */
     <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback);
+
+    /**
+     * Like {@link #send}, for a change that a client has requested. A decision that this broker has missed may have
+     * superseded the change, so it fails with {@code NOT_CONTROLLER} instead of being sent or resent once the client has
+     * disconnected, or if the broker was fenced after it read the request.
+     */
+    default <R> void forward(
+            ControllerRequest<R> request,
+            RequestOrigin origin,
+            long timeoutMs,
+            EventLoop callbackLoop,
+            Consumer<R> callback) {
+        send(request, timeoutMs, callbackLoop, callback);
+    }
 }

@@ -82,8 +82,28 @@ public final class ControllerClient implements ControllerChannel {
 
     @Override
     public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+        startCall(request, null, timeoutMs, callbackLoop, callback);
+    }
+
+    @Override
+    public <R> void forward(
+            ControllerRequest<R> request,
+            RequestOrigin origin,
+            long timeoutMs,
+            EventLoop callbackLoop,
+            Consumer<R> callback) {
+        startCall(request, origin, timeoutMs, callbackLoop, callback);
+    }
+
+    private <R> void startCall(
+            ControllerRequest<R> request,
+            @Nullable RequestOrigin origin,
+            long timeoutMs,
+            EventLoop callbackLoop,
+            Consumer<R> callback) {
         loop.execute(() -> {
-            Call<R> call = new Call<>(request, response -> callbackLoop.execute(() -> callback.accept(response)));
+            Call<R> call =
+                    new Call<>(request, origin, response -> callbackLoop.execute(() -> callback.accept(response)));
             if (closed || calls.size() >= MAX_PENDING_CALLS) {
                 call.failCall(closed ? ControllerError.TIMED_OUT : ControllerError.THROTTLING_QUOTA_EXCEEDED);
                 return;
@@ -116,7 +136,11 @@ public final class ControllerClient implements ControllerChannel {
             }
             link.handleTick();
         }
-        calls.values().forEach(this::sendCall);
+        sendCalls();
+    }
+
+    private void sendCalls() {
+        List.copyOf(calls.values()).forEach(this::sendCall);
     }
 
     private boolean hasLongCallInFlight() {
@@ -145,7 +169,13 @@ public final class ControllerClient implements ControllerChannel {
 
     private void sendCall(Call<?> call) {
         ControllerLocator.Selection selection = locator.getSelection();
-        if (!call.inFlight && selection != null && link != null && link.isWritable()) {
+        if (call.inFlight) {
+            return;
+        }
+        RequestOrigin origin = call.origin;
+        if (origin != null && (!origin.isConnected().getAsBoolean() || member.wasFencedSince(origin.readTimeNanos()))) {
+            call.failCall(ControllerError.NOT_CONTROLLER);
+        } else if (selection != null && link != null && link.isWritable()) {
             call.inFlight = true;
             sendMessage(new ClientMessage.Request(
                     call.correlationId, selection.formationId(), member.getKnownVersion(), call.request));
@@ -175,7 +205,7 @@ public final class ControllerClient implements ControllerChannel {
             if (subscription != null) {
                 sendMessage(subscription);
             }
-            calls.values().forEach(ControllerClient.this::sendCall);
+            sendCalls();
         }
 
         @Override
@@ -226,13 +256,15 @@ public final class ControllerClient implements ControllerChannel {
     private final class Call<R> {
         private final long correlationId = nextCorrelationId++;
         private final ControllerRequest<R> request;
+        private final @Nullable RequestOrigin origin;
         private final Consumer<R> callback;
         private @Nullable ScheduledTask timeout;
         private boolean inFlight;
         private boolean isLong;
 
-        Call(ControllerRequest<R> request, Consumer<R> callback) {
+        Call(ControllerRequest<R> request, @Nullable RequestOrigin origin, Consumer<R> callback) {
             this.request = request;
+            this.origin = origin;
             this.callback = callback;
         }
 

@@ -26,6 +26,7 @@ public final class MetadataWriter {
     private List<MetadataRecord> batch = new ArrayList<>();
     private long appendedVersion;
     private long recordCount;
+    private boolean entryRequired;
     private boolean closed;
 
     public MetadataWriter(long term, CommittedMetadata committed, MetadataLog log, EventLoop loop) {
@@ -44,19 +45,26 @@ public final class MetadataWriter {
 
     public void writeRecord(MetadataRecord record) {
         state.applyRecord(record);
-        if (batch.isEmpty()) {
-            loop.execute(this::flushBatch);
-        }
+        advanceVersion();
         batch.add(record);
         recordCount++;
+    }
+
+    /** Gives the current event a version of its own, even if it writes no record. */
+    public void advanceVersion() {
+        if (!entryRequired) {
+            entryRequired = true;
+            loop.execute(this::flushBatch);
+        }
     }
 
     /** Appends the batch, unless it is small and can grow while earlier entries commit. Call between events. */
     public void flushBatch() {
         boolean hasCapacity = appendedVersion - committed.getVersion() < MAX_UNCOMMITTED_ENTRIES;
-        if (!closed && !batch.isEmpty() && (hasCapacity || isBatchLarge())) {
+        if (!closed && entryRequired && (hasCapacity || isBatchLarge())) {
             byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, ++appendedVersion, batch);
             batch = new ArrayList<>();
+            entryRequired = false;
             if (state.getClusterVersion() == 1) {
                 log.appendVersion1(term, entry);
             } else {
@@ -84,7 +92,7 @@ public final class MetadataWriter {
 
     /** The version that will contain every record written so far. */
     public long getWrittenVersion() {
-        return batch.isEmpty() ? appendedVersion : appendedVersion + 1;
+        return entryRequired ? appendedVersion + 1 : appendedVersion;
     }
 
     public long getCommittedVersion() {

@@ -45,7 +45,11 @@ public final class BrokerConfigControl {
                     values.put(change.name(), parseValue(brokerId, change));
                 }
             }
-            if (!request.validateOnly() && !values.equals(current)) {
+            if (request.validateOnly()) {
+                return;
+            }
+            writer.advanceVersion();
+            if (!values.equals(current)) {
                 LOG.info("The dynamic settings of broker {} are now {}", brokerId, values);
                 writer.writeRecord(
                         new MetadataRecord.BrokerConfig(brokerId, Collections.unmodifiableSortedMap(values)));

@@ -45,6 +45,7 @@ public final class SecurityControl {
             checkLength("The resource name", acl.pattern().name(), MAX_RESOURCE_NAME_BYTES);
             checkLength("The principal", acl.principal(), MAX_CLIENT_NAME_BYTES);
             reserveElement("ACLs", state.getAcls(), acl, ClusterCapacity.estimateAcl(acl), capacity);
+            writer.advanceVersion();
             if (!state.getAcls().contains(acl)) {
                 writer.writeRecord(new MetadataRecord.AclAddition(acl));
             }
@@ -60,6 +61,7 @@ public final class SecurityControl {
             return new DeleteAclsRequest.Response(
                     Collections.nCopies(request.filters().size(), new DeleteAclsRequest.Result(refusal, List.of())));
         }
+        writer.advanceVersion();
         List<DeleteAclsRequest.Result> results = new ArrayList<>();
         for (AclFilter filter : request.filters()) {
             List<Acl> matches =

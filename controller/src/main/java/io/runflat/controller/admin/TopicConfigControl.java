@@ -58,7 +58,11 @@ public final class TopicConfigControl {
             }
             capacity.reserveMetadata(ClusterCapacity.estimateTopic(topic.getName(), config)
                     - ClusterCapacity.estimateTopic(topic.getName(), current));
-            if (!request.validateOnly() && !config.equals(current)) {
+            if (request.validateOnly()) {
+                return;
+            }
+            writer.advanceVersion();
+            if (!config.equals(current)) {
                 writeConfig(topic, config);
             }
         });

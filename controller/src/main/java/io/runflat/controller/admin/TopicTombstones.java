@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * for those of a successor.
  *
  * <p>A leader needs no controller while its whole ISR follows it. So a deletion is in effect only once one member of each
- * ISR has applied it or has ended, and the leader's evidence of that member has expired.
+ * ISR has applied it, has restarted or was unregistered, and the leader's evidence of that member has expired.
  */
 public final class TopicTombstones {
     /** Exceeds the time for which a follower's response confirms a leadership. */
@@ -87,7 +87,7 @@ public final class TopicTombstones {
         }
     }
 
-    /** Releases, without a grace period, each name whose deletion every running broker has applied. */
+    /** Releases, without a grace period, each name whose deletion every broker has applied. */
     public void releaseAppliedNames() {
         if (tombstones.isEmpty()) {
             return;
@@ -130,10 +130,9 @@ public final class TopicTombstones {
         return isr.stream().anyMatch(brokerId -> getAppliedVersion(brokerId) >= tombstone.version);
     }
 
-    /** A broker that has ended or was unregistered serves nothing before it has applied a newer registration. */
+    /** A refused probe is no proof that a broker has ended, because a firewall or a route can cause one. */
     private long getAppliedVersion(int brokerId) {
         return state.findBroker(brokerId) == null
-                        || brokers.getSession(brokerId).hasProcessCertainlyEnded()
                 ? Long.MAX_VALUE
                 : brokers.getSession(brokerId).getAppliedVersion();
     }

@@ -42,6 +42,7 @@ public final class BrokerControl {
     private final ImpairmentControl impairments;
     private final SortedMap<Integer, BrokerSession> sessions = new TreeMap<>();
     private long witnessAgeMs;
+    private long lastFencingVersion;
 
     /** Grants every unfenced broker a fresh session. */
     public BrokerControl(
@@ -145,9 +146,9 @@ public final class BrokerControl {
     public void probeBroker(int brokerId) {
         BrokerSession session = sessions.get(brokerId);
         if (session != null && !session.hasProcessEnded()) {
-            prober.startProbe(state.getRegistration(brokerId), isCertain -> {
+            prober.startProbe(state.getRegistration(brokerId), () -> {
                 CodeProbes.recordHit("controller.fenced_by_probe");
-                session.markProcessEnded(isCertain);
+                session.markProcessEnded();
                 expireSession(brokerId, "its process has ended");
             });
         }
@@ -198,8 +199,14 @@ public final class BrokerControl {
             LOG.info("Fencing broker {} in epoch {}: {}", brokerId, broker.epoch(), reason);
             writeBroker(broker, broker.directories(), true, broker.shuttingDown());
             partitions.reconcileBroker(brokerId);
-            session.setRequiredVersion(writer.getWrittenVersion());
+            lastFencingVersion = writer.getWrittenVersion();
+            session.setRequiredVersion(lastFencingVersion);
         }
+    }
+
+    /** The metadata version of this term's last fencing, or 0. */
+    public long getLastFencingVersion() {
+        return lastFencingVersion;
     }
 
     private void persistWitnesses() {

@@ -2,7 +2,6 @@ package io.runflat.controller.broker;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
-import io.runflat.common.ScheduledTask;
 import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.transport.Connection;
@@ -15,19 +14,13 @@ import java.util.TreeMap;
  * Looks for evidence that a broker's process has ended: its port refuses or resets a connection, or another incarnation
  * answers there. A paused or unreachable broker gives no evidence, and is left to the session timeout.
  *
- * <p>A reset is not certain, since the network can cause one too. So the probe repeats while it is reset.
+ * <p>The evidence is enough to fence a broker, but it is no proof: a firewall or a route can refuse and reset too.
  */
 public final class BrokerProber {
-    private static final long RETRY_DELAY_MS = 200;
-
-    interface Listener {
-        void onProcessEnded(boolean isCertain);
-    }
 
     private final Transport transport;
     private final EventLoop loop;
     private final Map<Integer, Connection> probes = new TreeMap<>();
-    private final Map<Integer, ScheduledTask> retries = new TreeMap<>();
 
     public BrokerProber(Transport transport, EventLoop loop) {
         this.transport = transport;
@@ -35,7 +28,7 @@ public final class BrokerProber {
     }
 
     /** Replaces any running probe of that broker. */
-    void startProbe(MetadataRecord.Broker registration, Listener resultListener) {
+    void startProbe(MetadataRecord.Broker registration, Runnable onProcessEnded) {
         int brokerId = registration.info().id();
         cancelProbe(brokerId);
         ConnectionListener listener = new ConnectionListener() {
@@ -43,7 +36,7 @@ public final class BrokerProber {
             public void onMessage(ByteBuf message) {
                 cancelProbe(brokerId);
                 if (message.readableBytes() != Long.BYTES || message.readLong() != registration.incarnationId()) {
-                    resultListener.onProcessEnded(true);
+                    onProcessEnded.run();
                 }
             }
 
@@ -51,11 +44,7 @@ public final class BrokerProber {
             public void onClosed(CloseCause cause) {
                 probes.remove(brokerId);
                 if (cause != CloseCause.FAILED) {
-                    resultListener.onProcessEnded(cause == CloseCause.REFUSED);
-                }
-                if (cause == CloseCause.RESET) {
-                    retries.put(
-                            brokerId, loop.scheduleMs(RETRY_DELAY_MS, () -> startProbe(registration, resultListener)));
+                    onProcessEnded.run();
                 }
             }
         };
@@ -70,16 +59,10 @@ public final class BrokerProber {
         if (connection != null) {
             connection.close();
         }
-        ScheduledTask retry = retries.remove(brokerId);
-        if (retry != null) {
-            retry.cancel();
-        }
     }
 
     void close() {
         probes.values().forEach(Connection::close);
         probes.clear();
-        retries.values().forEach(ScheduledTask::cancel);
-        retries.clear();
     }
 }

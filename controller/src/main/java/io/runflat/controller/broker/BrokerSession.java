@@ -29,7 +29,6 @@ public final class BrokerSession {
     private @Nullable HealthReport healthReport;
     private boolean expired;
     private boolean processEnded;
-    private boolean endCertain;
     private long silenceMs;
     private long peakGapMs;
     private long liveMs;
@@ -49,7 +48,6 @@ public final class BrokerSession {
         absent = false;
         healthReport = status.health();
         processEnded = false;
-        endCertain = false;
         appliedVersion = Math.max(appliedVersion, status.appliedVersion());
         for (DirectoryStatus directory : status.directories()) {
             durableSequences.merge(directory.id(), directory.durableSequence(), Math::max);
@@ -78,19 +76,13 @@ public final class BrokerSession {
         return expired;
     }
 
-    void markProcessEnded(boolean isCertain) {
-        endCertain = isCertain;
+    void markProcessEnded() {
         processEnded = true;
     }
 
-    /** Returns whether a probe has shown that the broker is not merely unreachable. */
+    /** Returns whether a probe was refused or reset, or was answered by another process. */
     boolean hasProcessEnded() {
         return processEnded;
-    }
-
-    /** Excludes a probe that was only reset. The broker then holds no read lease. */
-    public boolean hasProcessCertainlyEnded() {
-        return endCertain;
     }
 
     /** Returns whether the broker is silent although its sockets may be open, so that clients may still wait for it. */

@@ -1,6 +1,7 @@
 package io.runflat.controller.partition;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.Outcome;
@@ -11,6 +12,7 @@ import io.runflat.controller.validation.TopicValidation;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -21,11 +23,13 @@ import java.util.List;
  * replicas.
  */
 public final class Reassignments {
+    private final MetadataWriter writer;
     private final MetadataState state;
     private final PartitionControl partitions;
 
-    public Reassignments(MetadataState state, PartitionControl partitions) {
-        this.state = state;
+    public Reassignments(MetadataWriter writer, PartitionControl partitions) {
+        this.writer = writer;
+        this.state = writer.getState();
         this.partitions = partitions;
     }
 
@@ -58,6 +62,7 @@ public final class Reassignments {
         capacity.reserveAddedReplicas(targetReplicas.stream()
                 .filter(id -> !partition.replicas().contains(id))
                 .toList());
+        writer.advanceVersion();
         partitions.writeChange(reassignment.partitionId(), createChange(partition, targetReplicas));
     }
 
@@ -71,7 +76,10 @@ public final class Reassignments {
         List<Integer> replicas = new ArrayList<>(partition.getAssignedReplicas());
         replicas.removeIf(id -> partition.getDirectoryId(id).equals(DirectoryId.NONE));
         PartitionChange change = new PartitionChange(partition);
-        if (replicas.size() == targetReplicas.size() && replicas.containsAll(targetReplicas)) {
+        // An added replica is admitted long before it has the log, so only the leader can complete a move to it.
+        if (replicas.size() == targetReplicas.size()
+                && replicas.containsAll(targetReplicas)
+                && Collections.disjoint(targetReplicas, partition.addingReplicas())) {
             change.setReplicas(targetReplicas, List.of(), List.of());
             return change;
         }

@@ -2,6 +2,7 @@ package io.runflat.kafka.admin;
 
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
 import java.util.concurrent.Semaphore;
@@ -20,12 +21,35 @@ public final class ClientControllerChannel implements ControllerChannel {
 
     @Override
     public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+        sendWithPermit(
+                request,
+                callbackLoop,
+                callback,
+                onResponse -> controller.send(request, timeoutMs, callbackLoop, onResponse));
+    }
+
+    @Override
+    public <R> void forward(
+            ControllerRequest<R> request,
+            RequestOrigin origin,
+            long timeoutMs,
+            EventLoop callbackLoop,
+            Consumer<R> callback) {
+        sendWithPermit(
+                request,
+                callbackLoop,
+                callback,
+                onResponse -> controller.forward(request, origin, timeoutMs, callbackLoop, onResponse));
+    }
+
+    private <R> void sendWithPermit(
+            ControllerRequest<R> request, EventLoop callbackLoop, Consumer<R> callback, Consumer<Consumer<R>> sender) {
         if (!permits.tryAcquire()) {
             R refusal = request.createErrorResponse(ControllerError.THROTTLING_QUOTA_EXCEEDED);
             callbackLoop.execute(() -> callback.accept(refusal));
             return;
         }
-        controller.send(request, timeoutMs, callbackLoop, response -> {
+        sender.accept(response -> {
             permits.release();
             callback.accept(response);
         });

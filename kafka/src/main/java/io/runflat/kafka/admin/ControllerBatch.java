@@ -72,7 +72,7 @@ final class ControllerBatch<E, R> {
         });
         long timeoutMs = deadlineMs - context.getLoop().getClock().getMonotonicMs();
         if (timeoutMs > 0) {
-            controller.send(request, timeoutMs, context.getLoop(), callback);
+            controller.forward(request, context.getOrigin(), timeoutMs, context.getLoop(), callback);
         } else {
             callback.accept(request.createErrorResponse(ControllerError.TIMED_OUT));
         }

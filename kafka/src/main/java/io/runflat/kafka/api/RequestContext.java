@@ -1,6 +1,7 @@
 package io.runflat.kafka.api;
 
 import io.runflat.common.EventLoop;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.SocketAddress;
 import java.util.function.Supplier;
@@ -27,6 +28,9 @@ public interface RequestContext {
     String getListenerName();
 
     SocketAddress getRemoteAddress();
+
+    /** For a change that the handler passes on to the controller. */
+    RequestOrigin getOrigin();
 
     /** Follows the latest ACLs, so a handler that needs consistent answers calls it once. */
     Permissions getPermissions();

@@ -77,7 +77,7 @@ public final class MetadataApis implements ApiFamily {
         if (!missingNames.isEmpty()) {
             autoCreator.createTopics(
                     missingNames,
-                    context.getLoop(),
+                    context,
                     // A new topic can have any number of partitions.
                     refusals -> context.buildResponse(
                             countItems(shards.getImage(), topics),

@@ -3,6 +3,7 @@ package io.runflat.kafka.metadata;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.ControllerErrors;
 import io.runflat.metadata.TopicDefaults;
 import java.util.ArrayList;
@@ -33,7 +34,8 @@ final class TopicAutoCreator {
     }
 
     /** Passes to {@code callback}, within {@link #MAX_WAIT_MS}, the error of each topic that was refused. */
-    void createTopics(List<String> names, EventLoop loop, Consumer<Map<String, Errors>> callback) {
+    void createTopics(List<String> names, RequestContext context, Consumer<Map<String, Errors>> callback) {
+        EventLoop loop = context.getLoop();
         List<CreateTopicsRequest.Topic> topics = new ArrayList<>();
         for (String name : names) {
             if (pendingNames.size() < MAX_PENDING_TOPIC_COUNT && pendingNames.add(name)) {
@@ -52,7 +54,8 @@ final class TopicAutoCreator {
             }
         };
         loop.scheduleMs(MAX_WAIT_MS, () -> answerOnce.accept(Map.of()));
-        controller.send(new CreateTopicsRequest(topics, defaults, false), CREATION_TIMEOUT_MS, loop, response -> {
+        CreateTopicsRequest request = new CreateTopicsRequest(topics, defaults, false);
+        controller.forward(request, context.getOrigin(), CREATION_TIMEOUT_MS, loop, response -> {
             Map<String, Errors> refusals = new HashMap<>();
             for (int i = 0; i < topics.size(); i++) {
                 pendingNames.remove(topics.get(i).name());

@@ -2,6 +2,7 @@ package io.runflat.kafka.network;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.ClientSoftware;
@@ -104,6 +105,11 @@ public final class InFlightRequest implements RequestContext {
     @Override
     public SocketAddress getRemoteAddress() {
         return connection.getChannel().remoteAddress();
+    }
+
+    @Override
+    public RequestOrigin getOrigin() {
+        return new RequestOrigin(readTimeNanos, connection.getChannel()::isOpen);
     }
 
     @Override

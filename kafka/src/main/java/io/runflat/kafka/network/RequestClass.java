@@ -56,7 +56,7 @@ enum RequestClass {
 
     /** Whether a request still counts after the client has closed the connection. */
     boolean hasEffectWithoutResponse() {
-        return this == PRODUCE || this == PROPORTIONAL || this == ADMIN;
+        return this == PRODUCE || this == PROPORTIONAL;
     }
 
     boolean runsOnWorker(boolean isLargeRequest) {

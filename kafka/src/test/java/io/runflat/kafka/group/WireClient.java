@@ -1,6 +1,7 @@
 package io.runflat.kafka.group;
 
 import io.runflat.common.EventLoop;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
@@ -80,6 +81,11 @@ final class WireClient {
         @Override
         public SocketAddress getRemoteAddress() {
             return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 1);
+        }
+
+        @Override
+        public RequestOrigin getOrigin() {
+            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), () -> true);
         }
 
         @Override

@@ -2,8 +2,10 @@ package io.runflat.server.fault;
 
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -11,15 +13,44 @@ import java.util.function.LongSupplier;
 record DelayedControllerChannel(ControllerChannel delegate, LongSupplier delayMsSupplier) implements ControllerChannel {
     @Override
     public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
+        sendAfterDelay(
+                request,
+                timeoutMs,
+                callbackLoop,
+                callback,
+                (remainingMs, onResponse) -> delegate.send(request, remainingMs, callbackLoop, onResponse));
+    }
+
+    @Override
+    public <R> void forward(
+            ControllerRequest<R> request,
+            RequestOrigin origin,
+            long timeoutMs,
+            EventLoop callbackLoop,
+            Consumer<R> callback) {
+        sendAfterDelay(
+                request,
+                timeoutMs,
+                callbackLoop,
+                callback,
+                (remainingMs, onResponse) -> delegate.forward(request, origin, remainingMs, callbackLoop, onResponse));
+    }
+
+    private <R> void sendAfterDelay(
+            ControllerRequest<R> request,
+            long timeoutMs,
+            EventLoop callbackLoop,
+            Consumer<R> callback,
+            BiConsumer<Long, Consumer<R>> sender) {
         long delayMs = delayMsSupplier.getAsLong();
         if (delayMs == 0) {
-            delegate.send(request, timeoutMs, callbackLoop, callback);
+            sender.accept(timeoutMs, callback);
         } else if (delayMs < timeoutMs) {
-            callbackLoop.scheduleMs(delayMs, () -> delegate.send(request, timeoutMs - delayMs, callbackLoop, callback));
+            callbackLoop.scheduleMs(delayMs, () -> sender.accept(timeoutMs - delayMs, callback));
         } else {
             callbackLoop.scheduleMs(
                     timeoutMs, () -> callback.accept(request.createErrorResponse(ControllerError.TIMED_OUT)));
-            callbackLoop.scheduleMs(delayMs, () -> delegate.send(request, timeoutMs, callbackLoop, _ -> {}));
+            callbackLoop.scheduleMs(delayMs, () -> sender.accept(timeoutMs, _ -> {}));
         }
     }
 }

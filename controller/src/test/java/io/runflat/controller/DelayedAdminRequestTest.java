@@ -1,0 +1,153 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Endpoint;
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.client.RequestOrigin;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.Outcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client's change is delayed in or behind broker 1, while a later one succeeds through another connection. */
+class DelayedAdminRequestTest {
+    private static final Endpoint CONTROLLER = TestCluster.VOTERS.get(TestCluster.FIRST_CONTROLLER);
+
+    private final TestCluster cluster = new TestCluster(4);
+    private final PartitionId partitionId = cluster.createPartition("topic", 2, 3, 4);
+    private final TestBroker broker = cluster.getBroker(1);
+    private final EventLoop callbackLoop = broker.process.createLoop("shard");
+    private final AtomicBoolean clientConnected = new AtomicBoolean(true);
+
+    @Test
+    void refusesRequestThatAPausedBrokerReadsAfterItsFencing() {
+        broker.process.pause();
+        setRetention(2_000);
+        broker.process.resume();
+
+        assertRefused(forwardRequest(createAlteration(1_000), createOrigin()));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
+    void refusesRequestThatIsHandledOnlyAfterTheUnfencing() {
+        broker.process.pause();
+        setRetention(2_000);
+        broker.process.resume();
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(2_000);
+        assertThat(cluster.isFenced(1)).isFalse();
+
+        assertRefused(forwardRequest(createAlteration(1_000), origin));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+        assertSucceeds(forwardRequest(createAlteration(3_000), createOrigin()));
+        assertThat(getRetentionMs()).isEqualTo(3_000);
+    }
+
+    @Test
+    void refusesReassignmentThatWaitedInACutOffBroker() {
+        cluster.network.blockLink(broker.endpoint, CONTROLLER);
+        cluster.network.blockLink(CONTROLLER, broker.endpoint);
+        cluster.scheduler.runForMs(3_000);
+        var delayed = forwardRequest(createReassignment(3), createOrigin());
+        assertSucceeds(cluster.sendAsync(createReassignment(4, 3, 2)));
+        cluster.network.unblockAllLinks();
+
+        assertRefused(delayed);
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(4, 3, 2);
+        assertThat(cluster.getPartition(partitionId).targetReplicas()).isEmpty();
+    }
+
+    @Test
+    void dropsRequestOfAClientThatHasDisconnected() {
+        setRetention(2_000);
+        clientConnected.set(false);
+
+        assertRefused(forwardRequest(createAlteration(1_000), createOrigin()));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    /** With 2,000 ms, the later request confirms the current value and writes no record. */
+    @ParameterizedTest
+    @ValueSource(longs = {2_000, 3_000})
+    void refusesRequestThatTheNetworkDeliversAfterALaterOneWasAnswered(long laterRetentionMs) {
+        setRetention(2_000);
+        cluster.network.blockLink(TestCluster.CLIENT_ENDPOINT, CONTROLLER);
+        var delayed = new CompletableFuture<Outcome.Response>();
+        cluster.client.send(createAlteration(1_000), 10, callbackLoop, delayed::complete);
+        assertThat(getError(delayed)).isEqualTo(ControllerError.TIMED_OUT);
+        assertSucceeds(forwardRequest(createAlteration(laterRetentionMs), createOrigin()));
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(5_000);
+
+        assertThat(getRetentionMs()).isEqualTo(laterRetentionMs);
+    }
+
+    @Test
+    void resendsOvertakenRequestWhileItsSenderWaits() {
+        cluster.network.blockLink(TestCluster.CLIENT_ENDPOINT, CONTROLLER);
+        var delayed = cluster.sendAsync(createAlteration(1_000));
+        cluster.scheduler.runForMs(10);
+        assertSucceeds(forwardRequest(createAlteration(2_000), createOrigin()));
+        cluster.network.unblockAllLinks();
+
+        assertSucceeds(delayed);
+        assertThat(getRetentionMs()).isEqualTo(1_000);
+    }
+
+    private RequestOrigin createOrigin() {
+        return new RequestOrigin(broker.process.getMonotonicNanos(), clientConnected::get);
+    }
+
+    private <R> CompletableFuture<R> forwardRequest(ControllerRequest<R> request, RequestOrigin origin) {
+        CompletableFuture<R> response = new CompletableFuture<>();
+        broker.lifecycle.getChannel().forward(request, origin, 20_000, callbackLoop, response::complete);
+        return response;
+    }
+
+    private AlterTopicConfigsRequest createAlteration(long retentionMs) {
+        return TopicControlTest.createAlteration(
+                partitionId.topicId(),
+                new AlterTopicConfigsRequest.Change(
+                        "retention.ms", AlterTopicConfigsRequest.Operation.SET, Long.toString(retentionMs)));
+    }
+
+    private AlterReassignmentsRequest createReassignment(Integer... replicas) {
+        return new AlterReassignmentsRequest(
+                List.of(new AlterReassignmentsRequest.Reassignment(partitionId, List.of(replicas))), true);
+    }
+
+    private void setRetention(long retentionMs) {
+        assertSucceeds(cluster.sendAsync(createAlteration(retentionMs)));
+    }
+
+    private long getRetentionMs() {
+        return cluster.getImage().topics().get(partitionId.topicId()).config().retentionMs();
+    }
+
+    private void assertSucceeds(CompletableFuture<Outcome.Response> response) {
+        assertThat(getError(response)).isEqualTo(ControllerError.NONE);
+    }
+
+    private void assertRefused(CompletableFuture<Outcome.Response> response) {
+        assertThat(getError(response)).isEqualTo(ControllerError.NOT_CONTROLLER);
+        cluster.scheduler.runForMs(2_000);
+    }
+
+    private ControllerError getError(CompletableFuture<Outcome.Response> response) {
+        return cluster.scheduler
+                .runUntilComplete(response)
+                .outcomes()
+                .getFirst()
+                .error();
+    }
+}
