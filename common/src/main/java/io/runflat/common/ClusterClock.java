@@ -51,6 +51,14 @@ public final class ClusterClock {
     private long upperBoundOffsetMs;
     private long offsetSinceLastStepMs;
 
+    /** The highest offset from the monotonic clock that a quorum has reached. No write time falls below it. */
+    private long highestLowerOffsetMs = Long.MIN_VALUE;
+
+    /** The lowest offset of a write time since {@link #totalStepMs} last rose. */
+    private long lowestWriteOffsetMs = Long.MAX_VALUE;
+
+    private long totalStepMs;
+
     /** A vote needs {@code minClockCount} clocks, including the local one. */
     public ClusterClock(Clock clock, int minClockCount) {
         this.clock = clock;
@@ -69,16 +77,28 @@ public final class ClusterClock {
         return confirmed;
     }
 
-    /** Returns a time that is not before now, or {@link #UNKNOWN_TIME_MS} without a vote. */
+    /**
+     * Returns a time that is not before now, or {@link #UNKNOWN_TIME_MS} without a vote. It does not follow a backward
+     * step of a quorum, since either time may be the correct one.
+     */
     public synchronized long getWriteTimeMs() {
         updateVote();
-        return confirmed ? voteTimeMs + upperBoundOffsetMs : UNKNOWN_TIME_MS;
+        return confirmed ? voteTimeMs + getWriteOffsetMs() : UNKNOWN_TIME_MS;
+    }
+
+    /**
+     * Returns the sum of the forward steps by which a quorum has passed earlier write times. Each step may be a
+     * correction, so a write time from before it is an upper bound only after it is raised by that step.
+     */
+    public synchronized long getTotalStepMs() {
+        updateVote();
+        return totalStepMs;
     }
 
     /** Like {@link #getWriteTimeMs}, for a stamp that cannot be corrected later: it extrapolates the last vote. */
     public synchronized long estimateWriteTimeMs() {
         updateVote();
-        long votedMs = hasVoted ? voteTimeMs + upperBoundOffsetMs : Long.MIN_VALUE;
+        long votedMs = hasVoted ? voteTimeMs + getWriteOffsetMs() : Long.MIN_VALUE;
         return confirmed ? votedMs : Math.max(votedMs, clock.getWallClockMs());
     }
 
@@ -125,7 +145,21 @@ public final class ClusterClock {
             lowerBoundMs = sortReadings(Reading::wallClockMs)[readings.size() - quorumSize];
             upperBoundOffsetMs = sortReadings(reading -> reading.getUpperBoundMs(nowMs))[quorumSize - 1] - nowMs;
             recordStep();
+            updateWriteOffsets(lowerBoundMs - nowMs);
             hasVoted = true;
+        }
+    }
+
+    private long getWriteOffsetMs() {
+        return Math.max(upperBoundOffsetMs, highestLowerOffsetMs);
+    }
+
+    private void updateWriteOffsets(long lowerOffsetMs) {
+        highestLowerOffsetMs = Math.max(highestLowerOffsetMs, lowerOffsetMs);
+        lowestWriteOffsetMs = Math.min(lowestWriteOffsetMs, getWriteOffsetMs());
+        if (lowerOffsetMs - lowestWriteOffsetMs >= MIN_STEP_MS) {
+            totalStepMs += getWriteOffsetMs() - lowestWriteOffsetMs;
+            lowestWriteOffsetMs = getWriteOffsetMs();
         }
     }
 

@@ -112,6 +112,59 @@ class CompactionTest {
     }
 
     @Test
+    void backfilledTombstoneStaysAfterTheReturningReplicaHasRemovedTheValue() {
+        configureTopic("delete.retention.ms", "15000");
+        deleteKeyWithoutThird();
+        third.renewsLease = false;
+        third.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+        cluster.scheduler.runForMs(20_000);
+        assertThat(readRecords(third)).contains(OLD_VALUE);
+        third.renewsLease = true;
+
+        assertTombstoneStaysFor(15_000, List.of(first, second, third));
+    }
+
+    @Test
+    void tombstoneStaysAfterTheLastReplicaWithTheValueIsRemoved() {
+        keepValueOnlyOnThird();
+        cluster.replicas = List.of(1, 2);
+        cluster.commitIsr(1, 2);
+
+        assertTombstoneStaysFor(15_000, List.of(first, second));
+    }
+
+    @Test
+    void tombstoneStaysAfterTheLastReplicaWithTheValueIsWiped() {
+        keepValueOnlyOnThird();
+        third.crash();
+        third.fileSystem.wipeDisk();
+        third.renewsLease = true;
+        third.start();
+        cluster.commitIsr(1, 2);
+
+        assertTombstoneStaysFor(15_000, List.of(first, second));
+    }
+
+    private void keepValueOnlyOnThird() {
+        configureTopic("delete.retention.ms", "15000");
+        third.renewsLease = false;
+        cluster.commitValues(OLD_VALUE, DELETION);
+        commitRounds(1);
+        cluster.scheduler.runForMs(30_000);
+        assertThat(readRecords(third)).contains(OLD_VALUE);
+    }
+
+    private void assertTombstoneStaysFor(long durationMs, List<TestBroker> brokers) {
+        cluster.scheduler.runForMs(durationMs);
+        brokers.forEach(broker -> assertThat(readRecords(broker)).contains(DELETION));
+        cluster.scheduler.runForMs(60_000);
+        brokers.forEach(broker -> assertThat(readRecords(broker)).doesNotContain(DELETION, OLD_VALUE));
+    }
+
+    @Test
     void compactsBothSidesOfAnAbsentRangeWithoutPurging() {
         configureTopic("cleanup.policy", "compact");
         cluster.commitValues(OLD_VALUE);
@@ -292,6 +345,7 @@ class CompactionTest {
     }
 
     private void configureTopic(String settingName, String value) {
+        List.of(1, 2, 3, 4).forEach(id -> cluster.getBroker(id).renewsLease = true);
         settings.put(settingName, value);
         cluster.topicConfig = TopicConfig.create(settings, Map.of());
         cluster.publishImage();

@@ -185,6 +185,7 @@ class LogReconciliationTest {
     void logStartFromRetentionOfIdleLeaderSurvivesAnElection() {
         cluster.commitValues(1, 2, 3);
         cluster.scheduler.runForMs(1_000);
+        first.renewsLease = true;
         first.execute(() -> first.getLog().setConfig(new LogConfig(1, LogConfig.UNLIMITED, 1 << 20, 1)));
         cluster.waitUntil(() -> first.getLog().getStartOffset() == 3);
         cluster.scheduler.runForMs(20);

@@ -38,6 +38,8 @@ final class TestBroker {
     static final int MAX_PRODUCER_COUNT = 20;
     static final int BATCH_SIZE = 200;
     private static final long NO_CONNECTION = -1;
+    private static final long HEARTBEAT_INTERVAL_MS = 50;
+    private static final long LEASE_MS = 1_000;
 
     final int id;
     final Endpoint endpoint;
@@ -48,6 +50,10 @@ final class TestBroker {
     DataDirectory secondDirectory;
     long epoch;
     boolean fenced;
+
+    /** Whether heartbeats renew the lease, which retention and compaction need. */
+    boolean renewsLease;
+
     Impairment impairment;
     /** Applies from the next start. */
     long maxCatchUpBytes = ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES;
@@ -119,6 +125,11 @@ final class TestBroker {
                 controller,
                 new CompactionWorker(process.createIoLoop("compaction"), new TestRecordFilter(), 1 << 20, id),
                 clusterClock);
+        shardLoop.schedulePeriodic(HEARTBEAT_INTERVAL_MS, () -> {
+            if (renewsLease) {
+                grantLease(LEASE_MS);
+            }
+        });
     }
 
     private DataDirectory openDirectory(String path, SimulatedEventLoop directoryWalLoop) {

@@ -5,6 +5,7 @@ import io.runflat.common.BatchSink;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,7 @@ public interface PartitionLog {
         /** The durable position or the {@link LogRanges#getContiguousDurableOffset contiguous durable offset} advanced. */
         void onDurableAdvanced();
 
-        /** A read that returned {@link ReadStatus#PENDING} may now have another result, a range was replaced, or retention has
-         * raised the start offset. */
+        /** A read that returned {@link ReadStatus#PENDING} may now have another result, or a range was replaced. */
         void onReadReady();
 
         /** A read or the scrub found new corruption in these committed offsets; see {@link #getDamage}. */
@@ -34,6 +34,12 @@ public interface PartitionLog {
     PartitionId getPartitionId();
 
     void setListener(Listener listener);
+
+    /**
+     * At each retention check, {@code listener} receives the end of the offsets that exceed the limits of {@link #setConfig},
+     * if there are any. The log deletes nothing without {@link #advanceStartOffset}.
+     */
+    void setExpiryListener(LongConsumer listener);
 
     void setConfig(LogConfig config);
 

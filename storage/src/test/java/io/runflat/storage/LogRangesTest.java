@@ -88,13 +88,28 @@ final class LogRangesTest {
     }
 
     @Test
-    void retentionStopsAtAnAbsentRange() {
-        target.skipTo(source.createCommittedSnapshot(), 0, 0);
+    void absentBytesDoNotCountForRetention() {
+        target.skipTo(source.createCommittedSnapshot(), 1 << 20, 0);
         storage.appendCommittedBatches(target, 100, BATCH_SIZE);
-        target.setConfig(new LogConfig(1, 0, 1 << 20, Long.MAX_VALUE));
+        target.setConfig(new LogConfig(LogConfig.UNLIMITED, 100 * BATCH_SIZE + 1, 1 << 20, Long.MAX_VALUE));
         storage.scheduler.runForMs(10_000);
+        assertThat(target.getStartOffset()).isZero();
 
-        assertThat(target.getStartOffset()).isEqualTo(10);
+        storage.appendCommittedBatches(target, 1, BATCH_SIZE);
+        storage.scheduler.runForMs(1_000);
+        assertThat(target.getStartOffset()).isEqualTo(300);
+    }
+
+    @Test
+    void absentRangeExpiresByTheTimeOfItsSkip() {
+        storage.scheduler.runForMs(30_000);
+        target.skipTo(source.createCommittedSnapshot(), 0, 0);
+        target.setConfig(new LogConfig(20_000, LogConfig.UNLIMITED, 1 << 20, Long.MAX_VALUE));
+        storage.scheduler.runForMs(20_000);
+        assertThat(target.getStartOffset()).isZero();
+
+        storage.scheduler.runForMs(2_000);
+        assertThat(target.getStartOffset()).isEqualTo(300);
     }
 
     @Test

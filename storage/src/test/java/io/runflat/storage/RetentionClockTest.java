@@ -18,6 +18,8 @@ final class RetentionClockTest {
 
     private final SimulatedStorage storage = new SimulatedStorage(5).startDirectory();
     private PartitionLog log = storage.createLog(0);
+    private long localErrorMs;
+    private long checkpointDurationMs;
 
     @BeforeEach
     void limitRetention() {
@@ -129,6 +131,99 @@ final class RetentionClockTest {
         commitBatch(Long.MAX_VALUE);
         storage.scheduler.runForMs(2_000);
         assertThat(log.getStartOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void correctedBackwardStepDoesNotLowerAWriteTime() {
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        setAllClockErrors(-YEAR_MS);
+        storage.scheduler.runForMs(5_000);
+        setAllClockErrors(0);
+        storage.scheduler.runForMs(5_000);
+        forceCheckpoint();
+
+        assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS - 10_000);
+    }
+
+    @Test
+    void batchWrittenDuringABackwardStepKeepsItsRetentionTime() {
+        storage.scheduler.runForMs(1_000);
+        setAllClockErrors(-YEAR_MS);
+        storage.scheduler.runForMs(1_000);
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        storage.controllerClocks.setErrorsMs(0, 0, 0);
+
+        assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS);
+    }
+
+    @Test
+    void forwardStepOfAllClocksDeletesNothingEarlyAfterARestart() {
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        setAllClockErrors(YEAR_MS);
+        storage.scheduler.runForMs(5_000);
+        storage.wallClockErrorMs = YEAR_MS;
+
+        assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS - 5_000);
+    }
+
+    @Test
+    void futureWriteTimeExpiresByTheMonotonicClock() {
+        writeBatchWithFutureWriteTime();
+
+        assertExpiresAfter(RETENTION_MS);
+    }
+
+    @Test
+    void futureWriteTimeExpiresWithALaterSegmentDespiteRestarts() {
+        writeBatchWithFutureWriteTime();
+        commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+        forceCheckpoint();
+
+        assertExpiresAfterRestart(RETENTION_MS / 2);
+    }
+
+    private void writeBatchWithFutureWriteTime() {
+        setAllClockErrors(YEAR_MS);
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        storage.controllerClocks.setErrorsMs(0, 0, 0);
+        restartStorage();
+    }
+
+    /** The local error lasts until the next restart. */
+    private void setAllClockErrors(long errorMs) {
+        storage.process.shiftWallClock(errorMs - localErrorMs);
+        localErrorMs = errorMs;
+        storage.controllerClocks.setErrorsMs(errorMs, errorMs, errorMs);
+    }
+
+    /** A checkpoint must list the segment, or recovery rebuilds it from the WAL with a new write time. */
+    private void forceCheckpoint() {
+        long startMs = storage.scheduler.getNowMs();
+        PartitionLog other = storage.createLog(1);
+        storage.appendCommittedBatches(other, 200, 2_000);
+        storage.getStore(1).deleteLog(other);
+        storage.scheduler.runForMs(100);
+        checkpointDurationMs = storage.scheduler.getNowMs() - startMs;
+    }
+
+    private void restartStorage() {
+        storage.restartAfterPowerLoss();
+        log = storage.findLog(0);
+        setRetentionMs(RETENTION_MS);
+    }
+
+    private void assertExpiresAfterRestart(long durationMs) {
+        long startMs = storage.scheduler.getNowMs();
+        restartStorage();
+        assertExpiresAfter(durationMs - checkpointDurationMs - (storage.scheduler.getNowMs() - startMs));
     }
 
     private void setRetentionMs(long retentionMs) {

@@ -107,13 +107,23 @@ final class SimulatedStorage {
     }
 
     PartitionLog findLog(int partitionIndex) {
-        return getStore(partitionIndex).findLog(getPartitionId(partitionIndex));
+        PartitionLog log = getStore(partitionIndex).findLog(getPartitionId(partitionIndex));
+        if (log != null) {
+            deleteExpiredRecords(log);
+        }
+        return log;
+    }
+
+    /** Acts as a leader that confirms each expiry at once. */
+    private static void deleteExpiredRecords(PartitionLog log) {
+        log.setExpiryListener(offset -> log.advanceStartOffset(offset, () -> {}));
     }
 
     /** The log starts with a marker for epoch 1. */
     PartitionLog createLog(int partitionIndex) {
         PartitionLog log = getStore(partitionIndex).createLog(getPartitionId(partitionIndex));
         log.appendMarker(1);
+        deleteExpiredRecords(log);
         return log;
     }
 

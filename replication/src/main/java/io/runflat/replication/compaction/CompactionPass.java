@@ -8,7 +8,9 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.Ticker;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
@@ -39,6 +41,8 @@ final class CompactionPass {
     private final CompactionWorker worker;
     private final ClusterClock clock;
     private final CompactionPlan plan;
+    private final TopicConfig config;
+    private final long planTimeNanos;
     private final List<HeldRange> ranges;
     private final BatchCompactor compactor;
     private final Consumer<Boolean> callback;
@@ -61,6 +65,8 @@ final class CompactionPass {
         this.worker = worker;
         this.clock = clock;
         this.plan = plan;
+        this.config = replica.getTopic().config();
+        this.planTimeNanos = loop.getClock().getMonotonicNanos();
         this.ranges = plan.ranges();
         this.compactor = worker.createCompactor(plan);
         this.callback = callback;
@@ -124,7 +130,7 @@ final class CompactionPass {
                     : new OutputSegment(
                             log.getRanges().createWriter(chunk.startOffset(), Long.MAX_VALUE, WorkClass.COMPACTION),
                             plan,
-                            replica.getTopic().config());
+                            config);
             segment = target;
             target.addOutput(input, output);
             worker.writtenBytes.add(output.batches().readableBytes());
@@ -141,7 +147,20 @@ final class CompactionPass {
         });
     }
 
+    private boolean isPolicyUnchanged() {
+        return replica.getTopic().config().getCleanupPolicy().equals(config.getCleanupPolicy());
+    }
+
+    /** A lease that was granted after the plan proves that no acknowledged change of the settings preceded the plan. */
     private void commitSegment(OutputSegment current) {
+        if (finished || !isPolicyUnchanged() || !replica.getShard().hasLease()) {
+            finishPass(false);
+            return;
+        }
+        if (!replica.getShard().hasLeaseFromAfter(planTimeNanos)) {
+            loop.scheduleMs(Ticker.INTERVAL_MS, () -> commitSegment(current));
+            return;
+        }
         restartTimeout();
         current.writer.commitRange(current.createTimes(mapEndOffset, clock.estimateWriteTimeMs()), isReplaced -> {
             segment = null;
@@ -166,7 +185,7 @@ final class CompactionPass {
                             || !records.times()
                                     .compaction()
                                     .equals(input.times().compaction())
-                            || !replica.getTopic().config().isCompacted()) {
+                            || !isPolicyUnchanged()) {
                         finishPass(false);
                         return;
                     }

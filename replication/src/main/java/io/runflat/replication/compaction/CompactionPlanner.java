@@ -3,30 +3,40 @@ package io.runflat.replication.compaction;
 import io.runflat.common.ClusterClock;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.replication.state.ReplicaState;
-import io.runflat.storage.CompactionState;
 import io.runflat.storage.HeldRange;
+import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what to compact, from the present ranges of one log. */
 final class CompactionPlanner {
+    /** Uncompacted bytes do not count for {@code retention.bytes}, so a log above that limit keeps them below this fraction of it. */
+    private static final double MAX_DIRTY_RETENTION_FRACTION = 0.25;
+
     private final PartitionLog log;
     private final CleanupPolicy policy;
     private final long segmentMs;
+    private final long retentionBytes;
     private final ClusterClock clock;
+    private final Map<Long, Long> cutoffsByAgeMs = new HashMap<>();
 
     /** The runs of consecutive intact ranges. Keys are applied only within one, since the offsets between two are unknown. */
     private final List<List<HeldRange>> sections = new ArrayList<>();
 
     private final long heldEndOffset;
+    private final long expiredOffset;
 
-    CompactionPlanner(ReplicaState replica, ClusterClock clock) {
+    /** Adds the present clean offset to {@code history}. */
+    CompactionPlanner(ReplicaState replica, ClusterClock clock, CleanOffsetHistory history) {
         this.log = replica.getLog();
         this.policy = replica.getTopic().config().getCleanupPolicy();
         this.segmentMs = replica.getTopic().config().segmentMs();
+        this.retentionBytes = policy.deletes() ? replica.getTopic().config().retentionBytes() : LogConfig.UNLIMITED;
         this.clock = clock;
         List<HeldRange> ranges = log.getRanges().listHeldRanges();
         this.heldEndOffset = ranges.isEmpty() ? 0 : ranges.getLast().range().endOffset();
@@ -41,6 +51,11 @@ final class CompactionPlanner {
                 endOffset = held.range().endOffset();
             }
         }
+        List<HeldRange> section = findFirstSection();
+        long nowMs = replica.getShard().getTimeMs();
+        history.recordCleanOffset(
+                section.isEmpty() ? log.getStartOffset() : findCleanOffset(section), nowMs, policy.deleteRetentionMs());
+        this.expiredOffset = history.findExpiredOffset(nowMs, policy.deleteRetentionMs());
     }
 
     /**
@@ -48,19 +63,7 @@ final class CompactionPlanner {
      * delete.retention.ms}.
      */
     long findExpiredOffset() {
-        List<HeldRange> section = findFirstSection();
-        if (section.isEmpty()) {
-            return log.getStartOffset();
-        }
-        long cutoffMs = clock.getExpirationCutoffMs(policy.deleteRetentionMs());
-        long offset = findCleanOffset(section);
-        for (HeldRange held : section) {
-            CompactionState state = held.times().compaction();
-            if (state.hasTombstones() && state.tombstoneTimeMs() >= cutoffMs) {
-                offset = Math.min(offset, Math.max(held.range().startOffset(), state.purgeOffset()));
-            }
-        }
-        return Math.max(offset, log.getStartOffset());
+        return expiredOffset;
     }
 
     /** Returns a plan that only removes the tombstones below {@code limitOffset}, or null if there are none. */
@@ -98,9 +101,6 @@ final class CompactionPlanner {
     }
 
     private long findDueOffset(List<HeldRange> section, long cleanOffset, long requestedOffset) {
-        long minLagCutoffMs = clock.getExpirationCutoffMs(policy.minLagMs());
-        long maxWaitCutoffMs = clock.getExpirationCutoffMs(policy.getMaxWaitMs());
-        long rollCutoffMs = Math.max(maxWaitCutoffMs, clock.getExpirationCutoffMs(segmentMs));
         boolean isOverdue = cleanOffset < requestedOffset;
         long endOffset = cleanOffset;
         double totalBytes = 0;
@@ -108,15 +108,15 @@ final class CompactionPlanner {
         for (HeldRange held : section) {
             OffsetRange range = held.range();
             if (range.endOffset() > cleanOffset) {
-                long writeTimeMs = held.times().writeTimeMs();
+
                 boolean isActive = range.endOffset() == heldEndOffset
                         && !held.times().compaction().isCompacted()
-                        && writeTimeMs >= rollCutoffMs
+                        && !isOlderThan(held, Math.min(policy.getMaxWaitMs(), segmentMs))
                         && range.startOffset() >= requestedOffset;
-                if (isActive || writeTimeMs >= minLagCutoffMs) {
+                if (isActive || !isOlderThan(held, policy.minLagMs())) {
                     break;
                 }
-                isOverdue |= writeTimeMs < maxWaitCutoffMs;
+                isOverdue |= isOlderThan(held, policy.getMaxWaitMs());
                 dirtyBytes += (double) held.sizeBytes()
                         * (range.endOffset() - Math.max(cleanOffset, range.startOffset()))
                         / (range.endOffset() - range.startOffset());
@@ -124,7 +124,15 @@ final class CompactionPlanner {
             }
             totalBytes += (double) held.sizeBytes();
         }
+        isOverdue |= retentionBytes != LogConfig.UNLIMITED
+                && totalBytes > retentionBytes
+                && dirtyBytes >= MAX_DIRTY_RETENTION_FRACTION * retentionBytes;
         return isOverdue || dirtyBytes >= policy.minDirtyRatio() * totalBytes ? endOffset : cleanOffset;
+    }
+
+    private boolean isOlderThan(HeldRange held, long ageMs) {
+        return log.getRanges().getMinAgeMs(held.range().endOffset()) > ageMs
+                || held.times().writeTimeMs() < cutoffsByAgeMs.computeIfAbsent(ageMs, clock::getExpirationCutoffMs);
     }
 
     /** Returns no ranges unless the section begins at the log start. */

@@ -2,6 +2,7 @@ package io.runflat.replication.compaction;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.protocol.ExpiryRequest;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -21,13 +22,19 @@ final class LogCompactor {
     private final ClusterClock clock;
     private final Transport transport;
 
+    /** Not stored, since a replica cannot know which values its peers served while it was down. */
+    private final CleanOffsetHistory history = new CleanOffsetHistory();
+
+    private List<Integer> replicaIds = List.of();
+    private TopicConfig config;
+
     /** The lowest expired offset that the replicas have reported. */
     private long purgeOffset;
 
     /** The highest expired offset of a peer. */
     private long requestedOffset;
 
-    /** Both offsets hold only in this epoch, since another may have other replicas or, after a forced election, other records. */
+    /** Both offsets hold only under {@link #config} and in this epoch, since another may have other replicas or, after a forced election, other records. */
     private int partitionEpoch;
 
     private long nextQueryMs;
@@ -40,22 +47,23 @@ final class LogCompactor {
         this.shard = replica.getShard();
         this.clock = clock;
         this.transport = transport;
+        this.config = replica.getTopic().config();
     }
 
     long answerRequest(ExpiryRequest request) {
         updateEpoch();
         requestedOffset = Math.max(requestedOffset, request.expiredOffset());
-        return new CompactionPlanner(replica, clock).findExpiredOffset();
+        return new CompactionPlanner(replica, clock, history).findExpiredOffset();
     }
 
     /** Returns the pass that is due, or null. Also queries the peers if tombstones wait for them. */
     @Nullable
     CompactionPlan planPass() {
-        if (shard.getTimeMs() < nextPassMs) {
+        if (shard.getTimeMs() < nextPassMs || !shard.hasLease()) {
             return null;
         }
         updateEpoch();
-        CompactionPlanner planner = new CompactionPlanner(replica, clock);
+        CompactionPlanner planner = new CompactionPlanner(replica, clock, history);
         if (shard.getTimeMs() >= nextQueryMs && planner.planPurge(Long.MAX_VALUE) != null) {
             queryPeers(planner.findExpiredOffset());
         }
@@ -68,8 +76,15 @@ final class LogCompactor {
         passBackoffMs = isCompleted ? MIN_BACKOFF_MS : Math.min(2 * passBackoffMs, MAX_BACKOFF_MS);
     }
 
-    private void updateEpoch() {
-        if (partitionEpoch != replica.getInfo().partitionEpoch()) {
+    void updateEpoch() {
+        if (!replica.getInfo().replicas().containsAll(replicaIds)) {
+            // A removed replica may serve superseded values until its lease ends, and no query reaches it.
+            history.restartAt(shard.getTimeMs() + shard.getLeaseDurationMs());
+        }
+        replicaIds = replica.getInfo().replicas();
+        if (partitionEpoch != replica.getInfo().partitionEpoch()
+                || !config.equals(replica.getTopic().config())) {
+            config = replica.getTopic().config();
             partitionEpoch = replica.getInfo().partitionEpoch();
             purgeOffset = 0;
             requestedOffset = 0;
@@ -94,13 +109,17 @@ final class LogCompactor {
         }
         nextQueryMs = Long.MAX_VALUE;
         int queryEpoch = partitionEpoch;
+        TopicConfig queryConfig = config;
         List<Long> offsets = new ArrayList<>();
         for (BrokerInfo peer : peers) {
             ExpiryRequest request = new ExpiryRequest(replica.getId(), expiredOffset);
             var _ = new ExpiryQuery(transport, shard.getLoop(), peer, request, offset -> {
                 offsets.add(offset);
                 if (offsets.size() == peers.size()) {
-                    completeQuery(queryEpoch == partitionEpoch ? Math.min(expiredOffset, Collections.min(offsets)) : 0);
+                    completeQuery(
+                            queryEpoch == partitionEpoch && queryConfig.equals(config)
+                                    ? Math.min(expiredOffset, Collections.min(offsets))
+                                    : 0);
                 }
             });
         }

@@ -43,7 +43,8 @@ public final class ShardCompactor {
     /** Called when a replica is opened, and when its topic changes. */
     public void updateReplica(ReplicaState replica) {
         if (replica.getTopic().config().isCompacted()) {
-            logs.computeIfAbsent(replica.getId(), _ -> new LogCompactor(replica, clock, transport));
+            logs.computeIfAbsent(replica.getId(), _ -> new LogCompactor(replica, clock, transport))
+                    .updateEpoch();
         } else {
             logs.remove(replica.getId());
         }

@@ -39,6 +39,7 @@ public final class Leader implements OutboundStream.Listener {
     private final FollowerStreams streams;
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
+    private final ExpiryConfirmation expiry;
     private final InheritedBatches inheritedBatches;
     private final OutOfRangeChecks outOfRangeChecks;
     private final long startTimeMs;
@@ -61,6 +62,7 @@ public final class Leader implements OutboundStream.Listener {
         this.epoch = replica.getInfo().leaderEpoch();
         this.proposer = new IsrProposer(replica, batcher);
         this.logStart = new LogStartTracker(replica, replicaSet);
+        this.expiry = new ExpiryConfirmation(replica, offset -> changeLogStart(offset, 0, null));
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
@@ -179,6 +181,12 @@ public final class Leader implements OutboundStream.Listener {
             return;
         }
         changeLogStart(offset, timeoutMs, callback);
+    }
+
+    /** The offsets below {@code endOffset} exceed the topic's retention limits. */
+    public void onRecordsExpired(long endOffset) {
+        expiry.addExpiry(endOffset);
+        tickTask.activate();
     }
 
     /** See {@link io.runflat.replication.Partition#getCommittedLogStartOffset}. */
@@ -328,6 +336,7 @@ public final class Leader implements OutboundStream.Listener {
                             : PartitionError.NOT_LEADER_OR_FOLLOWER);
         }
         pendingAppends.failExpired(nowMs);
+        boolean expiryPending = expiry.confirmExpiry();
         logStart.commitChanges();
 
         PartitionInfo info = replica.getInfo();
@@ -339,6 +348,7 @@ public final class Leader implements OutboundStream.Listener {
         boolean completionPending = isrPolicy.proposeCompletions();
         return followersBusy
                 || completionPending
+                || expiryPending
                 || isHandoverPending()
                 || !pendingAppends.isEmpty()
                 || logStart.hasPendingChanges();

@@ -84,7 +84,7 @@ final class LogStartTracker {
         return !changes.isEmpty();
     }
 
-    /** Returns whether retention or a repair has raised the log start above every tracked change. */
+    /** Returns whether a repair has raised the log start above every tracked change. */
     boolean hasUntrackedChange() {
         return log.getStartOffset() > trackedOffset;
     }

@@ -188,8 +188,9 @@ final class RangeFetch {
     }
 
     private void handleResponse(int peerId, RangeResponse response) {
-        if (response.startOffset() > Math.max(nextOffset, log.getStartOffset())) {
-            // Retention or an explicit deletion has already deleted the data below that offset.
+        if (response.startOffset() > Math.max(nextOffset, log.getStartOffset()) && peers.hasSameHistory(peerId)) {
+            // A leader has decided to delete the data below that offset.
+
             CodeProbes.recordHit("replication.repair_below_peer_start");
             log.advanceStartOffset(Math.min(response.startOffset(), log.getCommittedOffset()), () -> {});
         }

@@ -10,6 +10,7 @@ public final class RangeFetchScheduler {
     private static final int MAX_RUNNING_REPAIRS = 2;
     private static final int MAX_RUNNING_BACKFILLS = 4;
     private static final int MAX_RUNNING_READER_FETCHES = 2;
+    private static final int MAX_RUNNING_LOG_START_POLLS = 2;
 
     /** Runs steps in submission order. */
     static final class StepQueue {
@@ -47,6 +48,7 @@ public final class RangeFetchScheduler {
     final StepQueue backfills;
     final StepQueue throttledBackfills;
     final StepQueue readerFetches;
+    final StepQueue logStartPolls;
 
     public RangeFetchScheduler(EventLoop loop, Transport transport) {
         this.transport = transport;
@@ -54,5 +56,6 @@ public final class RangeFetchScheduler {
         this.backfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
         this.throttledBackfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
         this.readerFetches = new StepQueue(loop, MAX_RUNNING_READER_FETCHES);
+        this.logStartPolls = new StepQueue(loop, MAX_RUNNING_LOG_START_POLLS);
     }
 }

@@ -17,9 +17,12 @@ public final class RangeFetcher {
     private final FetchSweep repair;
     private final FetchSweep backfill;
     private final FetchSweep readerFetch;
+    private final LogStartPoll logStartPoll;
 
     public RangeFetcher(ReplicaState replica, RangeFetchScheduler scheduler) {
         this.readerPlan = new ReaderPlan(replica.getLog());
+        this.logStartPoll = new LogStartPoll(
+                replica, scheduler.logStartPolls, new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS));
         this.repair = new FetchSweep(
                 replica,
                 new RepairPlan(replica.getLog()),
@@ -73,5 +76,6 @@ public final class RangeFetcher {
         repair.stop();
         backfill.stop();
         readerFetch.stop();
+        logStartPoll.stop();
     }
 }

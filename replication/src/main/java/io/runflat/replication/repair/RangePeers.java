@@ -57,6 +57,16 @@ final class RangePeers {
                 && ReplicaCondition.hasDirectory(peer, replica.getInfo().getDirectoryId(peerId));
     }
 
+    /**
+     * Returns whether the peer's log start refers to the records of this log. A forced election reuses offsets, so after one
+     * both logs must have followed its leader.
+     */
+    boolean hasSameHistory(int peerId) {
+        PartitionInfo info = replica.getInfo();
+        return info.forcedElectionEpoch() < 0
+                || (info.isr().contains(peerId) && replica.getLog().getEndEpoch() >= info.forcedElectionEpoch());
+    }
+
     /** Returns whether the metadata says that the peer may not answer, although it is not fenced. */
     private boolean isImpaired(int peerId) {
         ReplicaCondition condition = getCondition(peerId);

@@ -58,6 +58,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         this.admission = new AppendAdmission(state, forwarder, this::findLeader, this::isLeadershipExpected);
         this.rangeFetcher = new RangeFetcher(state, repairs);
         log.setListener(this);
+        log.setExpiryListener(this::onRecordsExpired);
         applyConfig();
         startRole();
         rangeFetcher.requestRepair();
@@ -129,7 +130,15 @@ final class Replica implements Partition, PartitionLog.Listener {
                 policy.deletes() ? config.retentionMs() : LogConfig.UNLIMITED,
                 policy.deletes() ? config.retentionBytes() : LogConfig.UNLIMITED,
                 config.segmentBytes(),
-                Math.min(config.segmentMs(), policy.getMaxWaitMs())));
+                Math.min(config.segmentMs(), policy.getMaxWaitMs()),
+                policy.compacts() ? policy.minLagMs() : LogConfig.UNLIMITED));
+    }
+
+    /** Only the leader decides on a deletion. The other replicas adopt its log start. */
+    private void onRecordsExpired(long endOffset) {
+        if (leader != null) {
+            leader.onRecordsExpired(endOffset);
+        }
     }
 
     private void startRole() {

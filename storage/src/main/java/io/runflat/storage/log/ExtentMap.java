@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,8 @@ final class ExtentMap {
     /** A running flush extends this segment, so its files are needed even if it has no extent. */
     private @Nullable Segment flushTarget;
 
-    Collection<Extent> getExtents() {
-        return Collections.unmodifiableCollection(extentsByEndOffset.values());
+    SequencedCollection<Extent> getExtents() {
+        return Collections.unmodifiableSequencedCollection(extentsByEndOffset.sequencedValues());
     }
 
     Collection<Extent> getHoles() {
@@ -184,10 +186,9 @@ final class ExtentMap {
         return removeBelow(Long.MAX_VALUE);
     }
 
-    /** Records that all offsets of the extents were committed by {@code timeMs}. */
-    void limitWriteTimes(long timeMs) {
-        extentsByEndOffset.replaceAll((_, extent) -> extent.limitWriteTime(timeMs));
-        holesByEndOffset.replaceAll((_, extent) -> extent.limitWriteTime(timeMs));
+    void replaceWriteTimes(ToLongFunction<Extent> writeTimeMs) {
+        extentsByEndOffset.replaceAll((_, extent) -> extent.withWriteTime(writeTimeMs.applyAsLong(extent)));
+        holesByEndOffset.replaceAll((_, extent) -> extent.withWriteTime(writeTimeMs.applyAsLong(extent)));
     }
 
     void encodeExtents(ByteBuf output) {

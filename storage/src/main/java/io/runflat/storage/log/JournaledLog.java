@@ -6,10 +6,11 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.wal.EntryHeader;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One open log's state, journal and listener, with the mutations that its readers, its flushes and its retention cause.
+ * One open log's state, journal and listener, with the mutations that its readers and its flushes cause.
  * Once closed, it ignores them. Owned by the shard's event loop.
  */
 final class JournaledLog {
@@ -19,10 +20,12 @@ final class JournaledLog {
     final ShardResources shard;
     final LogState state;
     final LogJournal journal;
+    final CommitTimes commitTimes;
     final FlushProgress flushProgress = new FlushProgress();
 
     private final Consumer<JournaledLog> onIntegrityChange;
     private PartitionLog.@Nullable Listener listener;
+    private LongConsumer expiryListener = _ -> {};
     private LogConfig config = DEFAULT_CONFIG;
     private boolean closed;
 
@@ -30,6 +33,7 @@ final class JournaledLog {
     JournaledLog(ShardResources shard, LogState state, Consumer<JournaledLog> onIntegrityChange) {
         this.shard = shard;
         this.state = state;
+        this.commitTimes = new CommitTimes(state, shard.loop.getClock());
         this.onIntegrityChange = onIntegrityChange;
         this.journal = new LogJournal(
                 state, shard.submitter, shard.memory, () -> notifyListener(PartitionLog.Listener::onDurableAdvanced));
@@ -43,6 +47,14 @@ final class JournaledLog {
         if (listener != null && !closed) {
             notification.accept(listener);
         }
+    }
+
+    void setExpiryListener(LongConsumer newListener) {
+        expiryListener = newListener;
+    }
+
+    void reportExpiry(long endOffset) {
+        expiryListener.accept(endOffset);
     }
 
     LogConfig getConfig() {

@@ -1,61 +1,87 @@
 package io.runflat.storage.log;
 
-import io.runflat.common.ClusterClock;
 import io.runflat.storage.LogConfig;
-import io.runflat.storage.PartitionLog;
 import io.runflat.storage.segment.Extent;
+import io.runflat.storage.segment.Segment;
 
-/** Applies the retention limits of one log. Owned by the shard's event loop. */
+/**
+ * Finds the offsets of one log that exceed its retention limits. Sizes and ages are lower bounds that hold on every
+ * replica, because all of them delete what the leader finds. Owned by the shard's event loop.
+ */
 final class LogRetention {
     private final JournaledLog log;
     private final LogState state;
-
-    /** The committed offset at the last check. Everything below it was committed by {@link #lastCommitTimeMs}. */
-    private long stampedOffset = -1;
-
-    private int stampedGeneration;
-    private long lastCommitTimeMs = ClusterClock.UNKNOWN_TIME_MS;
 
     LogRetention(JournaledLog log) {
         this.log = log;
         this.state = log.state;
     }
 
-    /** A flush leaves the segment's write time unknown, and this check lowers it to the time of the last commit. */
-    void applyRetention(RetentionTimes times) {
-        if (stampedOffset != state.tail.getCommittedOffset() || stampedGeneration != state.getGeneration()) {
-            stampedOffset = state.tail.getCommittedOffset();
-            stampedGeneration = state.getGeneration();
-            lastCommitTimeMs = ClusterClock.UNKNOWN_TIME_MS;
-        }
-        lastCommitTimeMs = Math.min(lastCommitTimeMs, times.getWriteTimeMs());
-        state.extents.limitWriteTimes(lastCommitTimeMs);
-        long expiredEndOffset = findExpiredEnd(times);
-        if (expiredEndOffset > state.getStartOffset()) {
-            log.raiseStartOffset(expiredEndOffset);
-            log.notifyListener(PartitionLog.Listener::onReadReady);
+    void checkRetention(RetentionTimes times) {
+        log.commitTimes.stampExtents(times);
+        long endOffset = Math.max(findEndByTime(times), findEndBySize(times));
+        if (endOffset > state.getStartOffset()) {
+            log.reportExpiry(endOffset);
         }
     }
 
-    /** Stops at unflushed or absent offsets, whose size and times only the replicas that hold them know. */
-    private long findExpiredEnd(RetentionTimes times) {
-        LogConfig config = log.getConfig();
-        long endOffset = state.getStartOffset();
-        long remainingBytes = state.getSizeBytes();
+    /** Commits are in offset order. So an extent without a usable write time expires with any later one. */
+    private long findEndByTime(RetentionTimes times) {
+        long retentionMs = log.getConfig().retentionMs();
+        long endOffset = 0;
+        if (retentionMs == LogConfig.UNLIMITED || !times.isConfirmed()) {
+            return endOffset;
+        }
         for (Extent extent : state.extents.getExtents()) {
-            if (extent.startOffset() > endOffset
-                    || (!extent.isHeld()
-                            && state.integrity.lostRanges.findEndOfRange(endOffset) < extent.endOffset())) {
+            Segment segment = extent.segment();
+            if (log.commitTimes.getMinAgeMs(extent.endOffset()) > retentionMs
+                    || segment.getRetentionStartMs(times.getWriteTimeMs()) < times.getCutoffMs(retentionMs)) {
+                endOffset = extent.endOffset();
+            } else if (extent.isHeld() && segment.writeTimeMs() <= times.getWriteTimeMs()) {
                 break;
             }
-            remainingBytes -= extent.isHeld() ? extent.getSizeBytes() : 0;
-            boolean exceedsSize =
-                    config.retentionBytes() != LogConfig.UNLIMITED && remainingBytes >= config.retentionBytes();
-            if (!exceedsSize && !times.isExpired(extent.segment(), config.retentionMs())) {
-                break;
-            }
-            endOffset = extent.endOffset();
         }
         return endOffset;
+    }
+
+    /**
+     * Returns the end of the last extent that is followed by {@code retention.bytes}. The sum omits uncommitted batches,
+     * absent and partly replaced extents, and the extents that a peer or a due pass may compact further.
+     */
+    private long findEndBySize(RetentionTimes times) {
+        LogConfig config = log.getConfig();
+        if (config.retentionBytes() == LogConfig.UNLIMITED) {
+            return 0;
+        }
+        // The sums are not added, because a peer may have applied the uncompacted keys to the clean extents.
+        long cleanBytes = 0;
+        long uncompactedBytes = !config.isCompacted() || config.minCompactionLagMs() > 0
+                ? state.measureUnflushedBytes(
+                        state.extents.findLastEnd(Long.MAX_VALUE), state.tail.getCommittedOffset())
+                : 0;
+        long highestCleanOffset = 0;
+        for (Extent extent : state.extents.getExtents().reversed()) {
+            if (Math.max(cleanBytes, uncompactedBytes) >= config.retentionBytes()) {
+                return extent.endOffset();
+            }
+            long cleanOffset = extent.segment().compaction().cleanOffset();
+            if (extent.isHeld() && extent.coversSegment() && cleanOffset >= highestCleanOffset) {
+                if (!config.isCompacted() || isWithinLag(extent, times)) {
+                    uncompactedBytes += extent.getSizeBytes();
+                } else if (extent.endOffset() <= cleanOffset) {
+                    cleanBytes += extent.getSizeBytes();
+                }
+            }
+            highestCleanOffset = Math.max(highestCleanOffset, cleanOffset);
+        }
+        return 0;
+    }
+
+    private boolean isWithinLag(Extent extent, RetentionTimes times) {
+        long lagMs = log.getConfig().minCompactionLagMs();
+        return times.isConfirmed()
+                && !extent.segment().compaction().isCompacted()
+                && log.commitTimes.getMinAgeMs(extent.endOffset()) < lagMs
+                && times.getWriteTimeMs() - extent.segment().writeTimeMs() < lagMs;
     }
 }

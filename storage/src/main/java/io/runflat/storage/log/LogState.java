@@ -49,6 +49,9 @@ public final class LogState {
     /** Changes when all data is discarded, which voids the writes in flight. */
     private int generation;
 
+    /** Rises whenever the start offset rises or a range is replaced. */
+    private long removalCount;
+
     /** The pieces of a snapshot so far. Appending to the log abandons them. */
     private @Nullable HistoryBuilder receivedHistory;
 
@@ -72,6 +75,10 @@ public final class LogState {
         return generation;
     }
 
+    long getRemovalCount() {
+        return removalCount;
+    }
+
     long getStartOffset() {
         return startOffset;
     }
@@ -87,8 +94,20 @@ public final class LogState {
         return extent != null && extent.segment().compaction().isCompacted() ? null : tail.findChunk(offset);
     }
 
+    /** Counts each offset once, although replay also puts deleted and replaced batches into the tail. */
     long getSizeBytes() {
-        return extents.getHeldBytes() + tail.getFlushableBytes() + tail.getUncommittedBytes();
+        return extents.getHeldBytes() + measureUnflushedBytes(startOffset, tail.getEndOffset());
+    }
+
+    /** Returns the size of the retained batches between the offsets that only the tail provides. */
+    long measureUnflushedBytes(long fromOffset, long toOffset) {
+        long offset = Math.max(Math.max(fromOffset, startOffset), tail.getFlushedOffset());
+        long sizeBytes = 0;
+        for (Extent extent : extents.listExtents(offset, toOffset)) {
+            sizeBytes += tail.measureBytes(offset, extent.startOffset());
+            offset = extent.endOffset();
+        }
+        return sizeBytes + tail.measureBytes(offset, toOffset);
     }
 
     void appendMarker(int epoch) {
@@ -164,6 +183,7 @@ public final class LogState {
                 "Replacement ends above the committed offset: segmentEndOffset=%s, committedOffset=%s",
                 segment.endOffset(),
                 tail.getCommittedOffset());
+        removalCount++;
         List<Segment> unused = new ArrayList<>(extents.replaceRange(replacement));
         integrity.removeDamage(segment.baseOffset(), segment.endOffset());
         unused.addAll(removeSegmentsBelowStart());
@@ -217,6 +237,7 @@ public final class LogState {
                 "Start beyond the committed offset: offset=%s, committedOffset=%s",
                 offset,
                 tail.getCommittedOffset());
+        removalCount++;
         startOffset = Math.max(startOffset, offset);
         firstBatchOffset = Math.max(firstBatchOffset, knownBoundary);
         Chunk chunk = tail.findChunk(startOffset);

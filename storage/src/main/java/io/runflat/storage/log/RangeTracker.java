@@ -12,7 +12,6 @@ import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.RangeWriter;
 import io.runflat.storage.WorkClass;
-import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.Replacement;
 import io.runflat.storage.segment.Segment;
@@ -79,10 +78,7 @@ final class RangeTracker implements LogRanges {
             // The memory of its tail may have been released.
             return 0;
         }
-        LogTail tail = state.tail;
-        long tailBytes = tail.measureBytes(
-                Math.max(startOffset, tail.getFlushedOffset()), Math.min(endOffset, tail.getEndOffset()));
-        return tailBytes
+        return state.measureUnflushedBytes(startOffset, Math.min(endOffset, state.tail.getEndOffset()))
                 + state.extents.listExtents(startOffset, endOffset).stream()
                         .mapToLong(extent -> extent.estimateBytes(startOffset, endOffset))
                         .sum();
@@ -97,6 +93,11 @@ final class RangeTracker implements LogRanges {
                         extent.getSizeBytes(),
                         extent.segment().getTimes()))
                 .toList();
+    }
+
+    @Override
+    public long getMinAgeMs(long endOffset) {
+        return log.commitTimes.getMinAgeMs(endOffset);
     }
 
     @Override

@@ -1,19 +1,19 @@
 package io.runflat.storage.log;
 
 import io.runflat.common.ClusterClock;
-import io.runflat.storage.LogConfig;
-import io.runflat.storage.segment.Segment;
 import java.util.HashMap;
 import java.util.Map;
 
 /** The cluster's time during one retention check of a shard. */
 final class RetentionTimes {
     private final ClusterClock clock;
+    private final long monotonicMs;
     private final long writeTimeMs;
     private final Map<Long, Long> cutoffsByRetentionMs = new HashMap<>();
 
-    RetentionTimes(ClusterClock clock) {
+    RetentionTimes(ClusterClock clock, long monotonicMs) {
         this.clock = clock;
+        this.monotonicMs = monotonicMs;
         this.writeTimeMs = clock.getWriteTimeMs();
     }
 
@@ -22,9 +22,17 @@ final class RetentionTimes {
         return writeTimeMs;
     }
 
-    boolean isExpired(Segment segment, long retentionMs) {
-        return retentionMs != LogConfig.UNLIMITED
-                && segment.getRetentionStartMs(writeTimeMs)
-                        < cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs);
+    /** A monotonic time that is not after {@link #getWriteTimeMs}. */
+    long getMonotonicMs() {
+        return monotonicMs;
+    }
+
+    boolean isConfirmed() {
+        return writeTimeMs != ClusterClock.UNKNOWN_TIME_MS;
+    }
+
+    /** See {@link ClusterClock#getExpirationCutoffMs}. */
+    long getCutoffMs(long retentionMs) {
+        return cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs);
     }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,9 @@ public final class ShardLogStore implements LogStore {
     private volatile ClusterClock clusterClock;
 
     private final SlicedWork retentionChecks;
+    private final AtomicBoolean checkpointRequested = new AtomicBoolean();
     private long lastRetentionMs;
+    private long appliedClockStepMs;
 
     private volatile long backlogBytes;
     private volatile long walBacklogBytes;
@@ -179,6 +182,11 @@ public final class ShardLogStore implements LogStore {
         return walBacklogBytes;
     }
 
+    /** Returns whether the write times were raised since the last call. Only a checkpoint stores them. Thread-safe. */
+    public boolean takeCheckpointRequest() {
+        return checkpointRequested.getAndSet(false);
+    }
+
     /** Thread-safe. */
     public void startMaintenance() {
         loop.execute(this::runTick);
@@ -248,16 +256,26 @@ public final class ShardLogStore implements LogStore {
     }
 
     private void applyRetention(List<WalBackedLog> slice) {
-        RetentionTimes times = new RetentionTimes(clusterClock);
+        RetentionTimes times = new RetentionTimes(clusterClock, loop.getClock().getMonotonicMs());
         for (WalBackedLog log : slice) {
             if (!log.core.isClosed() && !status.isStopped()) {
-                log.retention.applyRetention(times);
+                log.retention.checkRetention(times);
                 flusher.flushIfOld(log.core, shard.getTickTimeMs());
             }
         }
     }
 
+    private void applyClockStep() {
+        long stepMs = clusterClock.getTotalStepMs() - appliedClockStepMs;
+        if (stepMs > 0) {
+            appliedClockStepMs += stepMs;
+            logs.values().forEach(log -> log.core.commitTimes.raiseWriteTimes(stepMs));
+            checkpointRequested.set(true);
+        }
+    }
+
     private void applyRetention() {
+        applyClockStep();
         if (retentionChecks.isIdle()) {
             List<WalBackedLog> allLogs = List.copyOf(logs.values());
             for (int start = 0; start < allLogs.size(); start += RETENTION_SLICE_LOG_COUNT) {

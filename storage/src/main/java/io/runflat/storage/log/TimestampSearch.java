@@ -62,16 +62,32 @@ final class TimestampSearch {
             return;
         }
         long startOffset = Math.max(fromOffset, state.getStartOffset());
-        long maxTimestampMs = findUnflushedMaxTimestamp(Math.max(startOffset, tail.getFlushedOffset()));
+        long removalCount = state.getRemovalCount();
+        long maxTimestampMs = Long.MIN_VALUE;
+        long unflushedOffset = startOffset;
         Queue<Extent> partialExtents = new ArrayDeque<>();
         for (Extent extent : state.extents.listExtents(startOffset, Long.MAX_VALUE)) {
+            // Replay also puts replaced batches into the tail, so it counts only between the extents.
+            maxTimestampMs = Math.max(maxTimestampMs, findUnflushedMaxTimestamp(unflushedOffset, extent.startOffset()));
+            unflushedOffset = extent.endOffset();
             if (!extent.isHeld() || (extent.coversSegment() && extent.startOffset() >= startOffset)) {
                 maxTimestampMs = Math.max(maxTimestampMs, extent.segment().maxTimestampMs());
             } else {
                 partialExtents.add(extent);
             }
         }
-        scanPartialExtents(partialExtents, maxTimestampMs, startOffset);
+        maxTimestampMs =
+                Math.max(maxTimestampMs, findUnflushedMaxTimestamp(unflushedOffset, tail.getCommittedOffset()));
+        // A deletion or a compaction may remove the maximum during a disk read.
+        Consumer<BatchLookup> retryingCallback = result -> {
+            if (result instanceof BatchLookup.NotFound && state.getRemovalCount() != removalCount) {
+                findBatchWithMaxTimestamp(startOffset);
+            } else {
+                callback.accept(result);
+            }
+        };
+        new TimestampSearch(log, coldReader, retryingCallback)
+                .scanPartialExtents(partialExtents, maxTimestampMs, startOffset);
     }
 
     /** The maximum of such an extent's segment may belong to a batch that is deleted or replaced. */
@@ -132,12 +148,12 @@ final class TimestampSearch {
         return null;
     }
 
-    private long findUnflushedMaxTimestamp(long fromOffset) {
+    private long findUnflushedMaxTimestamp(long fromOffset, long toOffset) {
         long maxTimestampMs = Long.MIN_VALUE;
         for (Chunk chunk = tail.findChunk(tail.findNextOffset(fromOffset));
-                chunk != null;
+                chunk != null && Math.max(fromOffset, chunk.getBaseOffset()) < toOffset;
                 chunk = tail.findChunk(tail.findNextOffset(chunk.getEndOffset()))) {
-            int end = chunk.findPosition(tail.getCommittedOffset());
+            int end = chunk.findPosition(toOffset);
             for (int position = chunk.findPosition(fromOffset); position < end; ) {
                 maxTimestampMs = Math.max(maxTimestampMs, RecordBatches.getMaxTimestamp(chunk.getBuffer(), position));
                 position += RecordBatches.getSize(chunk.getBuffer(), position);

@@ -27,6 +27,7 @@ import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.EntryHeader;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies each operation to the log's state and submits it to the WAL. Once closed, it ignores mutations. */
@@ -67,6 +68,11 @@ final class WalBackedLog implements PartitionLog {
     @Override
     public void setListener(Listener newListener) {
         core.setListener(newListener);
+    }
+
+    @Override
+    public void setExpiryListener(LongConsumer listener) {
+        core.setExpiryListener(listener);
     }
 
     @Override

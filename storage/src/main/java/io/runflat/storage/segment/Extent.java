@@ -66,8 +66,8 @@ public record Extent(Segment segment, long startOffset, long endOffset, IndexEnt
         return new Extent(segment, startOffset, Math.min(offset, endOffset), firstEntry);
     }
 
-    public Extent limitWriteTime(long timeMs) {
-        return segment.writeTimeMs() <= timeMs
+    public Extent withWriteTime(long timeMs) {
+        return segment.writeTimeMs() == timeMs
                 ? this
                 : new Extent(
                         segment.withTimes(new WriteTimes(timeMs, segment.compaction())),

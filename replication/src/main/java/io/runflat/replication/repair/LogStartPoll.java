@@ -1,0 +1,73 @@
+package io.runflat.replication.repair;
+
+import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.ScheduledTask;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.PartitionLog;
+
+/** Asks the leader for its log start while a follower's directory is full, because such a follower may have no stream. */
+final class LogStartPoll {
+    private static final long INTERVAL_MS = 2_000;
+
+    private final ReplicaState replica;
+    private final RangeFetchScheduler.StepQueue queue;
+    private final RangePeers peers;
+    private final ScheduledTask timer;
+    private boolean running;
+    private boolean stopped;
+
+    LogStartPoll(ReplicaState replica, RangeFetchScheduler.StepQueue queue, RangePeers peers) {
+        this.replica = replica;
+        this.queue = queue;
+        this.peers = peers;
+        this.timer = replica.getShard().getLoop().schedulePeriodic(INTERVAL_MS, this::pollIfFull);
+    }
+
+    private void pollIfFull() {
+        if (!running
+                && replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                && replica.getLog().getStartOffset() < replica.getLog().getCommittedOffset()) {
+            running = true;
+            queue.submitStep(this::sendRequest);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        timer.cancel();
+        peers.closeConnection();
+    }
+
+    private void sendRequest() {
+        BrokerInfo leader = replica.getShard().findBroker(replica.getInfo().leader());
+        if (stopped || leader == null || leader.id() == replica.getShard().getBrokerId()) {
+            finishPoll();
+            return;
+        }
+        // The response to an empty range has only the log start.
+        RangeRequest request =
+                new RangeRequest(replica.getId(), 0, 0, RangeRequest.NO_ANCHOR, RangeRequest.Purpose.READER);
+        peers.sendRequest(leader, request, response -> {
+            PartitionLog log = replica.getLog();
+            long startOffset = Math.min(response.startOffset(), log.getCommittedOffset());
+            // Without a lease, the image may lack a forced election.
+            if (!stopped
+                    && startOffset > log.getStartOffset()
+                    && replica.getShard().hasLease()
+                    && peers.hasSameHistory(leader.id())) {
+                CodeProbes.recordHit("replication.log_start_polled");
+                log.advanceStartOffset(startOffset, () -> {});
+            }
+            peers.closeConnection();
+            finishPoll();
+        });
+    }
+
+    private void finishPoll() {
+        running = false;
+        queue.completeStep();
+    }
+}

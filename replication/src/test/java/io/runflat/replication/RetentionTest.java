@@ -1,0 +1,126 @@
+package io.runflat.replication;
+
+import static io.runflat.replication.TestRecordFilter.encodeRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.TopicConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which replica decides on a deletion, and under which settings. */
+class RetentionTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker first = cluster.getBroker(1);
+    private final TestBroker second = cluster.getBroker(2);
+    private final TestBroker third = cluster.getBroker(3);
+    private final List<TestBroker> replicas = List.of(first, second, third);
+
+    @BeforeEach
+    void renewLeases() {
+        replicas.forEach(broker -> broker.renewsLease = true);
+    }
+
+    @Test
+    void followerWithOutdatedSettingsDeletesNothing() {
+        configureTopic(Map.of("retention.ms", "10000"));
+        cluster.commitValues(1, 2, 3);
+        configureTopic(Map.of("retention.ms", "-1"), 1, 3);
+        cluster.scheduler.runForMs(20_000);
+
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(2_000);
+        assertStartOffsets(0);
+    }
+
+    @Test
+    void leaderWithoutALeaseDeletesNothing() {
+        configureTopic(Map.of("retention.ms", "10000"));
+        cluster.commitValues(1, 2, 3);
+        first.renewsLease = false;
+        cluster.scheduler.runForMs(20_000);
+        assertStartOffsets(0);
+
+        first.renewsLease = true;
+        cluster.scheduler.runForMs(2_000);
+        assertStartOffsets(3);
+    }
+
+    @Test
+    void leaseFromBeforeTheExpiryConfirmsNoDeletion() {
+        configureTopic(Map.of("retention.ms", "10000"));
+        cluster.commitValues(1, 2, 3);
+        first.renewsLease = false;
+        first.grantLease(30_000);
+        cluster.scheduler.runForMs(20_000);
+        assertStartOffsets(0);
+
+        configureTopic(Map.of("retention.ms", "-1"));
+        first.grantLease(30_000);
+        cluster.scheduler.runForMs(2_000);
+        assertStartOffsets(0);
+    }
+
+    @Test
+    void replicaWithOutdatedSettingsCompactsNothing() {
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.ms", "500"));
+        second.renewsLease = false;
+        second.grantLease(30_000);
+        configureTopic(Map.of(), 1, 3);
+        cluster.commitValues(encodeRecord(0, 1), encodeRecord(0, 2));
+        cluster.scheduler.runForMs(20_000);
+        configureTopic(Map.of());
+        second.grantLease(30_000);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(second.getLog().getRanges().getCompactedEndOffset()).isZero();
+    }
+
+    @Test
+    void retentionBytesLimitsACompactedTopicWhateverItsDirtyRatio() {
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "retention.bytes", "20000",
+                "min.cleanable.dirty.ratio", "0.99"));
+        for (int round = 0; round < 20; round++) {
+            cluster.commitValues(IntStream.range(20 * round, 20 * round + 20)
+                    .mapToLong(key -> encodeRecord(key, 0))
+                    .toArray());
+            cluster.scheduler.runForMs(2_000);
+        }
+
+        assertThat(first.getLog().getSizeBytes()).isBetween(20_000L, 25_000L + 2 * 4_096);
+    }
+
+    @Test
+    void fullFollowerOutsideTheIsrAdoptsTheLogStart() {
+        configureTopic(Map.of("segment.bytes", "4096"));
+        cluster.commitValues(LongStream.range(0, 100).toArray());
+        cluster.waitForCatchUp(3);
+        third.fileSystem.setFull(true);
+        while (third.directory.getHealth() != DirectoryHealth.FULL) {
+            cluster.commitValues(0);
+        }
+        cluster.electLeader(1, List.of(1, 2));
+        cluster.commitValues(0);
+
+        first.execute(() -> first.getPartition().advanceLogStartOffset(80, 5_000, _ -> {}));
+        cluster.scheduler.runForMs(5_000);
+
+        assertStartOffsets(80);
+    }
+
+    private void configureTopic(Map<String, String> settings, int... brokerIds) {
+        cluster.topicConfig = TopicConfig.create(settings, Map.of());
+        cluster.publishImage(brokerIds);
+    }
+
+    private void assertStartOffsets(long expectedOffset) {
+        assertThat(replicas).map(broker -> broker.getLog().getStartOffset()).containsOnly(expectedOffset);
+    }
+}
