@@ -365,5 +365,11 @@ end:
         proposal = CONFIRM_K
     }
 #endif
+#ifdef UNDETECTED_ROLLBACK
+    :: d_step {
+        CAN_PROPOSE(self) && (admitted & ~image[self].isr & ~superseded) != 0 && CAN_CONFIRM_K ->
+        proposal = CONFIRM_K
+    }
+#endif
     od
 }

@@ -18,9 +18,13 @@
 #define RECOVERY_QUORUM (RECOVERY_N > recovery_k -> RECOVERY_N - recovery_k + 1 : 1)
 #endif
 
-/* Whether the answers of `voters` end a recovery election. The timeout may expire at any time. */
-#if defined(WAIT_FOR_ALL_ANSWERS)
-#define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM && CONTAINS(voters, admitted))
+/*
+ * Whether the answers of `voters` end a recovery election. By default it also waits for each replica that is neither
+ * superseded nor known to be lost. Only an undetected rollback needs that wait, so the other checks assume a configured
+ * timeout, which may expire at any time and allows more elections.
+ */
+#if defined(UNDETECTED_ROLLBACK) && !defined(NO_RECOVERY_WAIT)
+#define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM && CONTAINS(voters, intact & ~superseded))
 #elif defined(NO_WHOLE_SLOT_ANSWER)
 #define IS_QUORUM(voters) (SLOT_COUNT((voters) & intact) >= RECOVERY_QUORUM)
 #elif MAX_SUBSTITUTES > 0
@@ -61,6 +65,9 @@ inline write_change() {
 #ifdef TAIL_JOIN
     complete = complete & metadata.isr;
     unrepaired = unrepaired & admitted;
+#endif
+#ifndef NO_SUPERSEDED_READMISSION
+    superseded = superseded & ~metadata.isr;
 #endif
     up_to_date = 0;
 #ifndef DELAYED_IMAGES
@@ -146,7 +153,11 @@ inline accept_proposal() {
         unrepaired = unrepaired & ~(proposed_isr & ~metadata.isr);
 #endif
         metadata.isr = proposed_isr
-    :: proposal == CONFIRM_K -> recovery_k = metadata.k
+    :: proposal == CONFIRM_K ->
+#ifdef UNDETECTED_ROLLBACK
+        superseded = superseded | admitted & ~metadata.isr;
+#endif
+        recovery_k = metadata.k
     :: proposal == MARK_COMPLETE ->
         complete = complete | proposed_replica;
         unrepaired = unrepaired & ~proposed_replica

@@ -52,6 +52,7 @@ byte configured_k = INITIAL_K;
 byte original_replicas = INITIAL_REPLICAS; /* The replicas before the current reassignment. */
 byte admitted = INITIAL_REPLICAS;          /* The replicas that have a recorded directory ID. */
 byte intact = INITIAL_REPLICAS;            /* Those that still use that directory. */
+byte superseded;                           /* Those without which each record has k copies. */
 byte answered;                             /* The replicas that have answered the current recovery election. */
 byte answer[BROKER_COUNT];
 byte complete = INITIAL_REPLICAS;          /* With TAIL_JOIN: the ISR members that are flagged as complete. */

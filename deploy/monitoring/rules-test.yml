@@ -84,6 +84,16 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",severity="critical"}', value: 1}]
 
+  - name: RunflatBrokerAwaited
+    interval: 1m
+    input_series:
+      - {series: 'runflat_cluster_broker_awaited_partitions{job="healthy",broker="2"}', values: '0x40'}
+      - {series: 'runflat_cluster_broker_awaited_partitions{job="faulty",broker="2"}', values: '2x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatBrokerAwaited", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",broker="2",severity="critical"}', value: 1}]
+
   - name: RunflatPartitionsUnderMinIsr
     interval: 1m
     input_series:

@@ -61,6 +61,14 @@ groups:
           summary: "Partitions have no leader."
           description: "Start the brokers that `runflat cluster status` lists. Force an election only if their data is lost."
 
+      - alert: RunflatBrokerAwaited
+        expr: max by (job, broker) (runflat_cluster_broker_awaited_partitions) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Partitions have no leader until broker {{ $labels.broker }} returns."
+          description: "Start that broker. If its data is lost, run `runflat partition force-election --all`."
+
       - alert: RunflatPartitionsUnderMinIsr
         expr: max by (job) (runflat_cluster_partitions{state="under_min_isr"}) > 0
         for: 1m

@@ -9,7 +9,8 @@ import java.util.SortedMap;
  *
  * @param voters the endpoint of every controller by node ID; another thread may change the endpoints
  * @param sessionTimeoutMs the silence after which a broker is fenced while the network is fast
- * @param recoveryWaitMs how long a recovery election that has enough intact answers waits for the others
+ * @param recoveryWaitMs how long a recovery election that has enough intact answers waits for the others, or
+ *     {@link #UNLIMITED_RECOVERY_WAIT_MS}
  * @param placementWidth the number of replication peers per broker at which automatic placement aims
  * @param autoLeaderRebalance whether leadership returns to the preferred replicas automatically
  * @param leaderRebalanceIntervalMs the time between two batches of such handovers
@@ -29,7 +30,8 @@ public record ControllerConfig(
         SubstituteConfig substitutes,
         long heapBytes) {
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
-    public static final long DEFAULT_RECOVERY_WAIT_MS = 10_000;
+    public static final long UNLIMITED_RECOVERY_WAIT_MS = -1;
+    public static final long DEFAULT_RECOVERY_WAIT_MS = UNLIMITED_RECOVERY_WAIT_MS;
     public static final int DEFAULT_PLACEMENT_WIDTH = 6;
     public static final long DEFAULT_LEADER_REBALANCE_INTERVAL_MS = 250;
     public static final long DEFAULT_WITNESS_INTERVAL_MS = 3_000;

@@ -1,22 +1,29 @@
 package io.runflat.controller;
 
-import static io.runflat.controller.ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.storage.OffsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RecoveryElectionTest {
+    /** Long enough to show that no timeout ends a recovery election. */
+    static final long OBSERVATION_MS = 60_000;
+
     private final TestCluster cluster = new TestCluster(3);
     private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
 
@@ -54,15 +61,74 @@ class RecoveryElectionTest {
         assertThat(getPartition().leader()).isEqualTo(3);
     }
 
+    /** Broker 1 or 2 may have lost, unnoticed, a record whose other copy is on broker 3. */
     @Test
-    void electsFromTwoIntactAnswersOnlyAfterTheWait() {
-        restartAllBrokers();
-        cluster.reportPosition(partitionId, 1, 0, 5);
-        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
-        cluster.reportPosition(partitionId, 2, 0, 6);
-        cluster.scheduler.runForMs(DEFAULT_RECOVERY_WAIT_MS - 200);
+    void waitsWithoutTimeoutForReplicaThatMayHoldTheOnlyOtherCopy() {
+        answerWithoutThirdBroker();
+        cluster.scheduler.runForMs(OBSERVATION_MS);
         assertThat(getPartition().recovering()).isTrue();
+        assertThat(findAwaitedBrokers()).containsExactly(3);
+
+        cluster.restartBroker(3);
+        cluster.reportPosition(partitionId, 3, 0, 7);
+        assertThat(getPartition().leader()).isEqualTo(3);
+        assertThat(findAwaitedBrokers()).isEmpty();
+    }
+
+    @Test
+    void endsWaitWhenAwaitedBrokerRegistersWithoutItsDirectory() {
+        answerWithoutThirdBroker();
+        cluster.restartBroker(3, cluster.createDirectory());
         cluster.waitUntil(() -> getPartition().leader() == 2, 400);
+    }
+
+    @Test
+    void endsWaitWhenAwaitedDirectoryFails() {
+        answerWithoutThirdBroker();
+        cluster.restartBroker(3);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(getPartition().recovering()).isTrue();
+
+        cluster.getBroker(3).directory.health = DirectoryHealth.FAILED;
+        cluster.waitUntil(() -> getPartition().leader() == 2, 1_000);
+    }
+
+    @Test
+    void doesNotWaitForSupersededReplica() {
+        supersedeThirdBroker();
+        answerWithoutThirdBroker();
+        assertThat(getPartition().leader()).isEqualTo(2);
+    }
+
+    @Test
+    void waitsForFormerIsrMemberUntilTheLeaderConfirmsOtherCopies() {
+        cluster.changeIsr(partitionId, 1, 2);
+        answerWithoutThirdBroker();
+        assertThat(findAwaitedBrokers()).containsExactly(3);
+    }
+
+    @Test
+    void waitsForSupersededReplicaThatWasReadmitted() {
+        supersedeThirdBroker();
+        cluster.changeIsr(partitionId, 1, 2, 3);
+        answerWithoutThirdBroker();
+        assertThat(findAwaitedBrokers()).containsExactly(3);
+    }
+
+    @Test
+    void previewNamesAbsentBrokerAndMissingRanges() {
+        answerWithoutThirdBroker();
+        List<OffsetRange> missingRanges = List.of(new OffsetRange(0, 2), new OffsetRange(3, 5));
+        sendAnswer(2, missingRanges, false, 0);
+
+        ElectLeadersRequest.Result preview = cluster.sendExpectingNoChange(createForcedElection(true))
+                .results()
+                .getFirst();
+
+        assertThat(preview.mayLoseRecords()).isTrue();
+        assertThat(preview.outcome().message())
+                .contains("may exist only on the unavailable brokers [3]", "lacks offsets 0 to 1, offsets 3 to 4");
+        assertThat(preview.replicas().get(1).missingRanges()).isEqualTo(missingRanges);
     }
 
     @Test
@@ -71,7 +137,7 @@ class RecoveryElectionTest {
         cluster.restartBroker(2, cluster.createDirectory());
         cluster.reportPosition(partitionId, 1, 0, 5);
         cluster.reportPosition(partitionId, 2, LogPosition.NO_EPOCH, 0);
-        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
+        cluster.scheduler.runForMs(OBSERVATION_MS);
         assertThat(getPartition().recovering()).isTrue();
 
         cluster.reportPosition(partitionId, 3, 0, 9);
@@ -150,7 +216,7 @@ class RecoveryElectionTest {
         cluster.reportPosition(partitionId, 1, LogPosition.NO_EPOCH, 0);
         cluster.reportPosition(partitionId, 2, LogPosition.NO_EPOCH, 0);
         cluster.reportPosition(partitionId, 3, 0, 7);
-        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
+        cluster.scheduler.runForMs(OBSERVATION_MS);
 
         ElectLeadersRequest.Result preview = cluster.sendExpectingNoChange(createForcedElection(true))
                 .results()
@@ -159,9 +225,9 @@ class RecoveryElectionTest {
         assertThat(preview.mayLoseRecords()).isTrue();
         assertThat(preview.replicas())
                 .containsExactly(
-                        new ReplicaPosition(1, LogPosition.EMPTY, false),
-                        new ReplicaPosition(2, LogPosition.EMPTY, false),
-                        new ReplicaPosition(3, new LogPosition(0, 7), true));
+                        new ReplicaPosition(1, LogPosition.EMPTY, false, null),
+                        new ReplicaPosition(2, LogPosition.EMPTY, false, null),
+                        new ReplicaPosition(3, new LogPosition(0, 7), true, null));
 
         cluster.send(createForcedElection(false));
         assertThat(getPartition().leader()).isEqualTo(3);
@@ -180,7 +246,7 @@ class RecoveryElectionTest {
 
         cluster.reportPosition(partitionId, 2, 0, 3);
         cluster.reportPosition(partitionId, 3, LogPosition.NO_EPOCH, 0);
-        cluster.scheduler.runForMs(2 * DEFAULT_RECOVERY_WAIT_MS);
+        cluster.scheduler.runForMs(OBSERVATION_MS);
 
         assertThat(getPartition().leader()).isEqualTo(PartitionInfo.NO_BROKER);
     }
@@ -196,6 +262,38 @@ class RecoveryElectionTest {
         List.of(1, 2, 3).forEach(brokerId -> cluster.reportPosition(partitionId, brokerId, 2, 60));
 
         assertThat(getPartition().leader()).isEqualTo(1);
+    }
+
+    private void supersedeThirdBroker() {
+        cluster.changeIsr(partitionId, 1, 2);
+        cluster.sendProposal(partitionId, Action.CONFIRM_MIN_INSYNC_REPLICAS, 1, 2);
+    }
+
+    private void answerWithoutThirdBroker() {
+        cluster.crashBroker(3);
+        List.of(1, 2).forEach(cluster::restartBroker);
+        cluster.reportPosition(partitionId, 1, 0, 5);
+        cluster.reportPosition(partitionId, 2, 0, 6);
+    }
+
+    private void sendAnswer(int brokerId, List<OffsetRange> missingRanges, boolean discardedFrame, long waitedMs) {
+        TestBroker broker = cluster.getBroker(brokerId);
+        var answer = new ReportPositionsRequest.Answer(
+                partitionId,
+                getPartition().leaderEpoch(),
+                broker.directory.id,
+                new LogPosition(0, 6),
+                0L,
+                !missingRanges.isEmpty(),
+                missingRanges,
+                discardedFrame,
+                waitedMs);
+        cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
+    }
+
+    private List<Integer> findAwaitedBrokers() {
+        return AwaitedReplicas.findAwaitedBrokers(
+                getPartition(), id -> cluster.getImage().brokers().get(id));
     }
 
     private ElectLeadersRequest createForcedElection(boolean dryRun) {

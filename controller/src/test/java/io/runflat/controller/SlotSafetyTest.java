@@ -40,11 +40,12 @@ class SlotSafetyTest extends SubstituteFixture {
         crashAllAndRestart(2, 3, 4);
         reportPosition(2, 10, false);
         reportPosition(3, 5, false);
-        runForMs(2 * ControllerConfig.DEFAULT_RECOVERY_WAIT_MS);
+        runForMs(RecoveryElectionTest.OBSERVATION_MS);
         assertThat(getPartition().leader()).isEqualTo(NO_BROKER);
 
         reportPosition(4, 11, true);
-        cluster.waitUntil(() -> !getPartition().recovering(), 2 * ControllerConfig.DEFAULT_RECOVERY_WAIT_MS);
+        cluster.restartBroker(1, cluster.createDirectory());
+        cluster.waitUntil(() -> !getPartition().recovering(), 1_000);
         assertThat(getPartition().leader())
                 .as("the highest position, although incomplete")
                 .isEqualTo(4);
@@ -57,17 +58,20 @@ class SlotSafetyTest extends SubstituteFixture {
         crashAllAndRestart(3, 4);
         reportPosition(3, 5, false);
         reportPosition(4, 11, true);
-        runForMs(2 * ControllerConfig.DEFAULT_RECOVERY_WAIT_MS);
+        runForMs(RecoveryElectionTest.OBSERVATION_MS);
         assertThat(getPartition().leader()).isEqualTo(NO_BROKER);
     }
 
     @Test
     void twoOtherSlotsElectWithoutTheSubstitutedOne() {
         substituteThirdBroker();
+        changeIsr(List.of(1, 2), List.of());
+        assertThat(sendProposal(Action.CONFIRM_MIN_INSYNC_REPLICAS, List.of(1, 2), List.of()))
+                .isEqualTo(NONE);
         crashAllAndRestart(1, 2);
         reportPosition(1, 10, true);
         reportPosition(2, 10, false);
-        cluster.waitUntil(() -> !getPartition().recovering(), 2 * ControllerConfig.DEFAULT_RECOVERY_WAIT_MS);
+        cluster.waitUntil(() -> !getPartition().recovering(), 1_000);
         assertThat(getPartition().leader())
                 .as("the complete replica wins a tie")
                 .isEqualTo(2);
@@ -180,7 +184,10 @@ class SlotSafetyTest extends SubstituteFixture {
                 broker.directory.id,
                 new LogPosition(0, offset),
                 0L,
-                incomplete);
+                incomplete,
+                null,
+                null,
+                null);
         cluster.send(new ReportPositionsRequest(brokerId, broker.getEpoch(), List.of(answer)));
     }
 }

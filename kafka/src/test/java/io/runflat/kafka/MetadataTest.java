@@ -117,7 +117,8 @@ class MetadataTest {
                 -1,
                 List.of(),
                 substitutes,
-                incompleteReplicas);
+                incompleteReplicas,
+                List.of());
     }
 
     @Test

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param addingReplicas the replicas that the partition did not have before the current reassignment
  * @param substitutes a slot has at most one temporary and one permanent one; null only in metadata of cluster version 1
  * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
+ * @param supersededReplicas the replicas outside the ISR without which every committed record has {@code
+ *     minInsyncReplicas} durable copies; null only in metadata of cluster versions 1 and 2
  */
 public record PartitionInfo(
         List<Integer> replicas,
@@ -46,12 +48,14 @@ public record PartitionInfo(
         int forcedElectionEpoch,
         List<Integer> addingReplicas,
         @Nullable List<Substitute> substitutes,
-        @Nullable List<Integer> incompleteReplicas) {
+        @Nullable List<Integer> incompleteReplicas,
+        @Nullable List<Integer> supersededReplicas) {
     public static final int NO_BROKER = -1;
 
     public PartitionInfo {
         substitutes = Objects.requireNonNullElse(substitutes, List.of());
         incompleteReplicas = Objects.requireNonNullElse(incompleteReplicas, List.of());
+        supersededReplicas = Objects.requireNonNullElse(supersededReplicas, List.of());
     }
 
     /** Creates a partition without substitutes, whose replicas are complete. */
@@ -84,6 +88,7 @@ public record PartitionInfo(
                 forcedElectionEpoch,
                 addingReplicas,
                 List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -95,6 +100,22 @@ public record PartitionInfo(
     @Override
     public List<Integer> incompleteReplicas() {
         return Objects.requireNonNull(incompleteReplicas);
+    }
+
+    @Override
+    public List<Integer> supersededReplicas() {
+        return Objects.requireNonNull(supersededReplicas);
+    }
+
+    /** Returns the admitted replicas outside the ISR that may still hold one of the required copies of a record. */
+    public List<Integer> getSupersedableReplicas() {
+        return isr.size() == replicas.size()
+                ? List.of()
+                : replicas.stream()
+                        .filter(id -> !isr.contains(id)
+                                && !getDirectoryId(id).equals(DirectoryId.NONE)
+                                && !supersededReplicas().contains(id))
+                        .toList();
     }
 
     /** Returns the replicas without the substitutes. */

@@ -284,4 +284,20 @@ class IsrProposalTest {
         cluster.commitValues(7);
         assertThat(leader.readCommitted()).containsExactly(7L);
     }
+
+    @Test
+    void confirmsCopiesWithoutFormerMemberOnceTheIsrHasSyncedThem() {
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.commitValues(1);
+        cluster.getBroker(3).crash();
+        cluster.supersededReplicas = List.of();
+        cluster.proposals.clear();
+        cluster.commitIsr(1, 2);
+        cluster.scheduler.runForMs(100);
+        assertThat(cluster.proposals).extracting(Proposal::action).doesNotContain(Action.CONFIRM_MIN_INSYNC_REPLICAS);
+
+        cluster.getBroker(2).setDiskStalled(false);
+        cluster.waitUntil(() -> cluster.proposals.stream()
+                .anyMatch(proposal -> proposal.action() == Action.CONFIRM_MIN_INSYNC_REPLICAS));
+    }
 }

@@ -45,6 +45,29 @@ class QuarantineTest {
         assertThat(listQuarantinedFiles()).isNotEmpty().isEqualTo(files);
     }
 
+    @Test
+    void filesOfAForcedElectionStayAfterThePartitionLeavesTheBroker() {
+        List<Path> files = listQuarantinedFiles();
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.waitForCatchUp(3);
+
+        cluster.replicas = List.of(1, 2);
+        cluster.commitIsr(1, 2);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(listQuarantinedFiles()).isNotEmpty().isEqualTo(files);
+    }
+
+    @Test
+    void filesStayUntilTheReplicaIsComplete() {
+        cluster.incompleteReplicas = List.of(3);
+        cluster.commitIsr(1, 2, 3);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(listQuarantinedFiles()).isNotEmpty();
+    }
+
     private List<Path> listQuarantinedFiles() {
         return third.fileSystem.listFiles().stream()
                 .filter(file -> file.startsWith("/data/quarantine"))

@@ -50,6 +50,8 @@ final class TestCluster implements ControllerChannel {
     List<Substitute> substitutes = List.of();
     List<Integer> incompleteReplicas = List.of();
     List<Integer> unadmittedReplicas = List.of();
+    /** If null, all replicas outside the ISR. */
+    List<Integer> supersededReplicas;
     /** Further partitions have the same state as the first. */
     int partitionCount = 1;
 
@@ -171,7 +173,10 @@ final class TestCluster implements ControllerChannel {
                 forcedElectionEpoch,
                 List.of(),
                 substitutes,
-                incompleteReplicas);
+                incompleteReplicas,
+                supersededReplicas != null
+                        ? supersededReplicas
+                        : replicas.stream().filter(id -> !isr.contains(id)).toList());
         TopicInfo topic = new TopicInfo(topicId, "events", topicConfig, Collections.nCopies(partitionCount, partition));
         return new ClusterImage(
                 1,

@@ -188,6 +188,16 @@ record ClusterReport(
             output.println("Dynamic settings of all brokers: " + defaultBrokerSettings);
         }
         printPartitions(output, "Offline", offlinePartitions);
+        List<Integer> awaitedBrokers = offlinePartitions.stream()
+                .flatMap(partition -> partition.awaitedBrokers().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        if (!awaitedBrokers.isEmpty()) {
+            output.printf(
+                    "Start brokers %s, which may hold the only copy of acknowledged records. If their data is lost, run: runflat partition force-election --all%n",
+                    awaitedBrokers);
+        }
         printPartitions(output, "Below min.insync.replicas", belowMinIsrPartitions);
         printPartitions(output, "Under-replicated", underReplicatedPartitions);
         printPartitions(output, "Damaged", damagedPartitions);

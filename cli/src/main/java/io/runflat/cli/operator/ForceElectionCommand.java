@@ -6,6 +6,7 @@ import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.local.CommandException;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.storage.OffsetRange;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -77,10 +79,17 @@ final class ForceElectionCommand extends OperatorCommand {
             List<String> lines = new ArrayList<>(List.of(topic + "-" + partition + ": " + message));
             for (ReplicaPosition replica : replicas) {
                 String copy = replica.intact() ? ", intact" : ", but its disk lost data or was replaced";
+                List<OffsetRange> missingRanges = replica.missingRanges();
+                String gaps = missingRanges == null || missingRanges.isEmpty()
+                        ? ""
+                        : "; lacks "
+                                + missingRanges.stream()
+                                        .map(OffsetRange::toString)
+                                        .collect(Collectors.joining(", "));
                 lines.add("  broker " + replica.brokerId() + ": "
                         + (replica.position() == null
-                                ? "not available; if it returns, it discards what the new leader lacks"
-                                : "ends at " + replica.position() + copy));
+                                ? "not available; if it returns, it moves what the new leader lacks to its quarantine"
+                                : "ends at " + replica.position() + copy + gaps));
             }
             return lines;
         }

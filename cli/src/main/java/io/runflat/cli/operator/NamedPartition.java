@@ -1,6 +1,7 @@
 package io.runflat.cli.operator;
 
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
@@ -23,10 +24,11 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
             List<Integer> targetReplicas,
             List<Integer> damagedReplicas,
             List<Integer> incompleteReplicas,
-            List<Substitute> substitutes) {
+            List<Substitute> substitutes,
+            List<Integer> awaitedBrokers) {
         @Override
         public String toString() {
-            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s"
+            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s%s"
                     .formatted(
                             topic,
                             partition,
@@ -39,7 +41,8 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                             incompleteReplicas.isEmpty() ? "" : ", incomplete on " + incompleteReplicas,
                             substitutes.stream()
                                     .map(Summary::describeSubstitute)
-                                    .collect(Collectors.joining()));
+                                    .collect(Collectors.joining()),
+                            awaitedBrokers.isEmpty() ? "" : ", waiting for brokers " + awaitedBrokers);
         }
 
         private static String describeSubstitute(Substitute substitute) {
@@ -114,7 +117,9 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                 info.targetReplicas(),
                 getDamagedReplicas(image),
                 info.incompleteReplicas(),
-                info.substitutes());
+                info.substitutes(),
+                AwaitedReplicas.findAwaitedBrokers(
+                        info, brokerId -> image.brokers().get(brokerId)));
     }
 
     /** The replicas that cannot read some committed records. They may be in the ISR. */

@@ -70,7 +70,8 @@ class NamedPartitionTest {
                 -1,
                 List.of(),
                 substitutes,
-                incompleteReplicas);
+                incompleteReplicas,
+                List.of());
         return new NamedPartition("topic", new PartitionId(new TopicId(1, 1), 0), info);
     }
 

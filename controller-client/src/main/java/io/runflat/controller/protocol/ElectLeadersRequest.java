@@ -4,6 +4,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.WireTag;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.storage.OffsetRange;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,13 @@ public record ElectLeadersRequest(Type type, List<Target> targets, boolean dryRu
     /**
      * @param position null if the replica has not answered, in which case it may hold records that the election loses
      * @param intact whether the replica answered from the directory with which it was last admitted to the ISR
+     * @param missingRanges cover the offsets below {@code position} that the replica cannot read; null if not reported
      */
-    public record ReplicaPosition(int brokerId, @Nullable LogPosition position, boolean intact) {}
+    public record ReplicaPosition(
+            int brokerId,
+            @Nullable LogPosition position,
+            boolean intact,
+            @Nullable List<OffsetRange> missingRanges) {}
 
     /**
      * @param outcome for a successful forced election, its message says what may be lost

@@ -4,6 +4,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.codec.WireTag;
+import io.runflat.storage.OffsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ public record ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer
      * @param position the log end after the replica applied {@code leaderEpoch}
      * @param logStartOffset null from a broker that does not report it
      * @param incomplete whether the log has absent ranges; null from a broker of version 1, whose logs have none
+     * @param missingRanges cover the offsets that the log cannot read; null from a broker of version 1 or 2
+     * @param discardedFrame whether the directory's recovery discarded a WAL frame that may have been durable
+     * @param waitedMs for how long this incarnation has answered the election
      */
     public record Answer(
             PartitionId partitionId,
@@ -26,14 +30,17 @@ public record ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer
             DirectoryId directoryId,
             LogPosition position,
             @Nullable Long logStartOffset,
-            @Nullable Boolean incomplete) {
+            @Nullable Boolean incomplete,
+            @Nullable List<OffsetRange> missingRanges,
+            @Nullable Boolean discardedFrame,
+            @Nullable Long waitedMs) {
         public Answer(
                 PartitionId partitionId,
                 int leaderEpoch,
                 DirectoryId directoryId,
                 LogPosition position,
                 @Nullable Long logStartOffset) {
-            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null);
+            this(partitionId, leaderEpoch, directoryId, position, logStartOffset, null, null, null, null);
         }
     }
 

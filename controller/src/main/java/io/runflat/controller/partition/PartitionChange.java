@@ -20,6 +20,7 @@ public final class PartitionChange {
     private List<Integer> addingReplicas;
     private List<Substitute> substitutes;
     private List<Integer> incompleteReplicas;
+    private List<Integer> supersededReplicas;
     private List<Integer> isr;
     private int leader;
     private int minInsyncReplicas;
@@ -36,6 +37,7 @@ public final class PartitionChange {
         this.addingReplicas = previous.addingReplicas();
         this.substitutes = previous.substitutes();
         this.incompleteReplicas = previous.incompleteReplicas();
+        this.supersededReplicas = previous.supersededReplicas();
         this.isr = previous.isr();
         this.leader = previous.leader();
         this.minInsyncReplicas = previous.minInsyncReplicas();
@@ -75,7 +77,7 @@ public final class PartitionChange {
     }
 
     /**
-     * A follower that committed more than a forced leader discards its whole log, so it must not count as a copy of
+     * A follower that committed more than a forced leader may discard its whole log, so it must not count as a copy of
      * the surviving records until it is admitted again.
      */
     void revokeFollowerDirectories() {
@@ -139,6 +141,8 @@ public final class PartitionChange {
         directories = newReplicas.stream().map(this::getDirectoryId).toList();
         incompleteReplicas =
                 incompleteReplicas.stream().filter(newReplicas::contains).toList();
+        supersededReplicas =
+                supersededReplicas.stream().filter(newReplicas::contains).toList();
         replicas = newReplicas;
         substitutes = List.copyOf(newSubstitutes);
     }
@@ -171,6 +175,8 @@ public final class PartitionChange {
     /** A leader that is not in {@code newIsr} loses its leadership. */
     void setIsr(List<Integer> newIsr) {
         isr = List.copyOf(newIsr);
+        supersededReplicas =
+                supersededReplicas.stream().filter(id -> !isr.contains(id)).toList();
         if (!isr.contains(leader)) {
             setLeader(NO_BROKER);
         }
@@ -206,8 +212,11 @@ public final class PartitionChange {
         minInsyncReplicas = count;
     }
 
+    /** The ISR alone holds {@code minInsyncReplicas} durable copies of every committed record. */
     void confirmMinInsyncReplicas() {
         recoveryMinInsyncReplicas = minInsyncReplicas;
+        supersededReplicas = Stream.concat(supersededReplicas.stream(), getCurrent().getSupersedableReplicas().stream())
+                .toList();
     }
 
     void markForcedElection() {
@@ -255,6 +264,7 @@ public final class PartitionChange {
                 forcedElection ? leaderEpoch : previous.forcedElectionEpoch(),
                 addingReplicas,
                 substitutes,
-                incompleteReplicas);
+                incompleteReplicas,
+                supersededReplicas);
     }
 }

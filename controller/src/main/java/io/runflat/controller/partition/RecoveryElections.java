@@ -9,22 +9,28 @@ import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest.ReplicaPosition;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
+import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
+import io.runflat.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +39,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A committed record is durable on a member of k of the n slots that ever had one admitted. A slot is intact if all its
  * admitted members answer intact. Any n - k + 1 intact slots thus include a replica that holds the record, and the highest
- * position is not below it, even if that log is incomplete. With fewer, only an operator can force an election. The wait
- * for the remaining answers covers a rollback too recent for the witness to show.
+ * position is not below it, even if that log is incomplete. With fewer, only an operator can force an election.
+ *
+ * <p>One intact replica may have lost records unnoticed, by a rollback above its witness or by corruption of its last WAL
+ * frame. So the election also waits while all other copies of a record may be on absent replicas.
  */
 public final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
@@ -49,8 +57,7 @@ public final class RecoveryElections {
             .thenComparing(Candidate::complete)
             .thenComparing(Candidate::condition, Comparator.reverseOrder());
 
-    private record Answer(
-            long brokerEpoch, DirectoryId directoryId, LogPosition position, long logStartOffset, boolean complete) {}
+    private record Report(long brokerEpoch, Answer answer) {}
 
     private record Candidate(
             int brokerId,
@@ -59,23 +66,35 @@ public final class RecoveryElections {
             long logStartOffset,
             boolean complete,
             boolean intact,
-            ReplicaCondition condition) {}
+            ReplicaCondition condition,
+            @Nullable List<OffsetRange> missingRanges,
+            long waitedMs) {}
 
     private static final class Election {
         private final int leaderEpoch;
-        private final Map<Integer, Answer> answers = new HashMap<>();
-        private long waitedMs;
+        private final Map<Integer, Report> reports = new HashMap<>();
+        /** Outlives their reports, because a second restart overwrites the evidence. */
+        private final Set<Integer> brokersWithDiscardedFrame = new HashSet<>();
+
+        /** The time since the election first had enough intact answers, or -1. */
+        private long waitedMs = -1;
+
+        private boolean waitReported;
 
         Election(int leaderEpoch) {
             this.leaderEpoch = leaderEpoch;
         }
     }
 
+    /** Brokers that start together answer within this time. */
+    private static final long REPORT_DELAY_MS = 5_000;
+
     private final long waitMs;
     private final MetadataState state;
     private final PartitionControl partitions;
     private final Map<PartitionId, Election> elections = new LinkedHashMap<>();
 
+    /** A negative {@code waitMs} is unlimited. */
     public RecoveryElections(long waitMs, MetadataState state, PartitionControl partitions) {
         this.waitMs = waitMs;
         this.state = state;
@@ -86,7 +105,7 @@ public final class RecoveryElections {
         if (!EpochChecks.isCurrentIncarnation(state, request.brokerId(), request.brokerEpoch())) {
             return request.createErrorResponse(ControllerError.STALE_BROKER_EPOCH);
         }
-        for (ReportPositionsRequest.Answer answer : request.answers()) {
+        for (Answer answer : request.answers()) {
             PartitionInfo partition = state.findPartition(answer.partitionId());
             if (partition == null
                     || !partition.recovering()
@@ -96,14 +115,10 @@ public final class RecoveryElections {
                 continue;
             }
             Election election = getElection(answer.partitionId(), partition);
-            election.answers.put(
-                    request.brokerId(),
-                    new Answer(
-                            request.brokerEpoch(),
-                            answer.directoryId(),
-                            answer.position(),
-                            Objects.requireNonNullElse(answer.logStartOffset(), 0L),
-                            !Boolean.TRUE.equals(answer.incomplete())));
+            election.reports.put(request.brokerId(), new Report(request.brokerEpoch(), answer));
+            if (Boolean.TRUE.equals(answer.discardedFrame())) {
+                election.brokersWithDiscardedFrame.add(request.brokerId());
+            }
             if (advanceElection(answer.partitionId(), election, 0)) {
                 elections.remove(answer.partitionId());
             }
@@ -130,32 +145,66 @@ public final class RecoveryElections {
         if (partition == null || partition.leaderEpoch() != election.leaderEpoch) {
             return true;
         }
+        if (election.waitedMs >= 0) {
+            election.waitedMs += elapsedMs;
+        }
         List<Candidate> candidates = collectCandidates(partition, election);
-        if (countIntactSlots(partition, candidates) < getRequiredIntactCount(partition)) {
-            election.waitedMs = 0;
+        if (!hasQuorum(partition, candidates)) {
             return false;
         }
-        election.waitedMs += elapsedMs;
-        long admittedAnswerCount = candidates.stream()
-                .filter(candidate ->
-                        !partition.getDirectoryId(candidate.brokerId()).equals(DirectoryId.NONE))
-                .count();
-        boolean isComplete = admittedAnswerCount == countAdmittedReplicas(partition);
-        if (!isComplete && election.waitedMs < waitMs) {
+        // The brokers' own times carry the wait across a change of the active controller.
+        election.waitedMs = Math.max(
+                election.waitedMs,
+                candidates.stream().mapToLong(Candidate::waitedMs).min().orElse(0));
+        List<Integer> absentIds = findPossibleCopies(partition, candidates);
+        boolean isSafe = absentIds.stream().map(partition::getSlot).distinct().count()
+                < Math.max(1, partition.recoveryMinInsyncReplicas() - 1);
+        if (!isSafe && !hasTimedOut(partition, election, candidates)) {
+            reportWait(partitionId, election, absentIds);
             return false;
         }
-        CodeProbes.recordHit(isComplete ? "controller.recovery_with_all_answers" : "controller.recovery_after_wait");
+        CodeProbes.recordHit(isSafe ? "controller.recovery_with_all_answers" : "controller.recovery_after_wait");
         partitions.writeChange(partitionId, createElection(partition, chooseWinner(partition, candidates)));
         return true;
+    }
+
+    private List<Integer> findPossibleCopies(PartitionInfo partition, List<Candidate> candidates) {
+        return AwaitedReplicas.findPossibleCopies(
+                partition,
+                state::findBroker,
+                brokerId -> candidates.stream().noneMatch(candidate -> candidate.brokerId() == brokerId));
+    }
+
+    /** A discarded frame may have held an acknowledged record, so its replica does not count here. */
+    private boolean hasTimedOut(PartitionInfo partition, Election election, List<Candidate> candidates) {
+        return waitMs >= 0
+                && election.waitedMs >= waitMs
+                && hasQuorum(
+                        partition,
+                        candidates.stream()
+                                .filter(candidate -> !election.brokersWithDiscardedFrame.contains(candidate.brokerId()))
+                                .toList());
+    }
+
+    private void reportWait(PartitionId partitionId, Election election, List<Integer> absentIds) {
+        if (!election.waitReported && election.waitedMs >= REPORT_DELAY_MS) {
+            election.waitReported = true;
+            LOG.warn(
+                    "Partition {}-{} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them, or if their data is lost, run: runflat partition force-election --all",
+                    state.getTopic(partitionId.topicId()).getName(),
+                    partitionId.index(),
+                    absentIds);
+        }
     }
 
     /** An answer counts only while its incarnation is registered and able to lead. */
     private List<Candidate> collectCandidates(PartitionInfo partition, Election election) {
         List<Candidate> candidates = new ArrayList<>();
         for (int brokerId : partition.replicas()) {
-            Answer answer = election.answers.get(brokerId);
+            Report report = election.reports.get(brokerId);
             BrokerInfo broker = state.getBroker(brokerId);
-            if (answer != null && answer.brokerEpoch() == broker.epoch()) {
+            if (report != null && report.brokerEpoch() == broker.epoch()) {
+                Answer answer = report.answer();
                 ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, answer.directoryId());
                 boolean intact = answer.directoryId().equals(partition.getDirectoryId(brokerId));
                 if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
@@ -163,10 +212,12 @@ public final class RecoveryElections {
                             brokerId,
                             answer.directoryId(),
                             answer.position(),
-                            answer.logStartOffset(),
-                            answer.complete(),
+                            Objects.requireNonNullElse(answer.logStartOffset(), 0L),
+                            !Boolean.TRUE.equals(answer.incomplete()),
                             intact,
-                            condition));
+                            condition,
+                            answer.missingRanges(),
+                            Objects.requireNonNullElse(answer.waitedMs(), 0L)));
                 }
             }
         }
@@ -178,12 +229,16 @@ public final class RecoveryElections {
      * deleted it since it answered, and the election would record its directory as a durable copy.
      */
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
-        boolean hasQuorum = countIntactSlots(partition, candidates) >= getRequiredIntactCount(partition);
+        boolean hasQuorum = hasQuorum(partition, candidates);
         return Collections.max(
                 candidates.stream()
                         .filter(candidate -> candidate.intact() || !hasQuorum)
                         .toList(),
                 CANDIDATE_ORDER);
+    }
+
+    private static boolean hasQuorum(PartitionInfo partition, List<Candidate> candidates) {
+        return countIntactSlots(partition, candidates) >= getRequiredIntactCount(partition);
     }
 
     private static long countIntactSlots(PartitionInfo partition, List<Candidate> candidates) {
@@ -203,10 +258,6 @@ public final class RecoveryElections {
                 .values();
     }
 
-    private static int countAdmittedReplicas(PartitionInfo partition) {
-        return partition.replicas().size() - Collections.frequency(partition.directories(), DirectoryId.NONE);
-    }
-
     private static int getRequiredIntactCount(PartitionInfo partition) {
         return Math.max(1, groupAdmittedReplicasBySlot(partition).size() - partition.recoveryMinInsyncReplicas() + 1);
     }
@@ -220,6 +271,7 @@ public final class RecoveryElections {
         return change;
     }
 
+    /** An election that is known to lose nothing needs no operator, so every forced one may lose records. */
     public ElectLeadersRequest.Result forceElection(ElectLeadersRequest.Target target, boolean dryRun) {
         PartitionInfo partition = EpochChecks.requireElectionTarget(state, target);
         if (!partition.recovering()) {
@@ -236,36 +288,51 @@ public final class RecoveryElections {
             return new ElectLeadersRequest.Result(refusal, PartitionInfo.NO_BROKER, false, positions);
         }
         Candidate winner = chooseWinner(partition, candidates);
-        boolean mayLoseRecords = countIntactSlots(partition, candidates) < getRequiredIntactCount(partition);
-        String message = describeLoss(partition, winner, mayLoseRecords, countIntactSlots(partition, candidates));
+        String message = describeLoss(partition, winner, candidates);
         if (!dryRun) {
             CodeProbes.recordHit("controller.forced_election");
             LOG.warn("Forced election of partition {}: {}", target.partitionId(), message);
             PartitionChange change = createElection(partition, winner);
             change.markForcedElection();
-            if (mayLoseRecords) {
-                change.revokeFollowerDirectories();
-            }
+            change.revokeFollowerDirectories();
             partitions.writeChange(target.partitionId(), change);
         }
         return new ElectLeadersRequest.Result(
-                new Outcome(ControllerError.NONE, message), winner.brokerId(), mayLoseRecords, positions);
+                new Outcome(ControllerError.NONE, message), winner.brokerId(), /* mayLoseRecords= */ true, positions);
     }
 
     private static ReplicaPosition describeReplica(int brokerId, List<Candidate> candidates) {
         return candidates.stream()
                 .filter(candidate -> candidate.brokerId() == brokerId)
-                .map(candidate -> new ReplicaPosition(brokerId, candidate.position(), candidate.intact()))
+                .map(candidate -> new ReplicaPosition(
+                        brokerId, candidate.position(), candidate.intact(), candidate.missingRanges()))
                 .findFirst()
-                .orElseGet(() -> new ReplicaPosition(brokerId, null, false));
+                .orElseGet(() -> new ReplicaPosition(brokerId, null, false, null));
     }
 
-    private static String describeLoss(
-            PartitionInfo partition, Candidate winner, boolean mayLoseRecords, long intactCount) {
-        String loss = mayLoseRecords
-                ? "acknowledged records after that position may be lost"
-                : "it holds every acknowledged record";
-        return "Broker " + winner.brokerId() + " has the highest position " + winner.position() + "; " + intactCount
-                + " of " + getRequiredIntactCount(partition) + " required intact replicas answered, so " + loss;
+    private String describeLoss(PartitionInfo partition, Candidate winner, List<Candidate> candidates) {
+        StringBuilder message = new StringBuilder(
+                "Broker %d has the highest position %s; %d of %d required intact replicas answered; acknowledged records after that position may be lost"
+                        .formatted(
+                                winner.brokerId(),
+                                winner.position(),
+                                countIntactSlots(partition, candidates),
+                                getRequiredIntactCount(partition)));
+        List<Integer> absentIds = findPossibleCopies(partition, candidates);
+        if (!absentIds.isEmpty()) {
+            message.append(", and may exist only on the unavailable brokers ").append(absentIds);
+        }
+        List<OffsetRange> missingRanges = Objects.requireNonNullElse(winner.missingRanges(), List.of());
+        if (!missingRanges.isEmpty() || !winner.complete()) {
+            message.append("; it also lacks ")
+                    .append(
+                            missingRanges.isEmpty()
+                                    ? "records"
+                                    : missingRanges.stream()
+                                            .map(OffsetRange::toString)
+                                            .collect(Collectors.joining(", ")))
+                    .append(" before that position, which are lost unless another replica supplies them");
+        }
+        return message.toString();
     }
 }

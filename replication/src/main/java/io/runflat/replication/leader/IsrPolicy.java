@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -139,6 +140,7 @@ final class IsrPolicy {
 
     /**
      * Records the end of a backfill, and completes a reassignment, a release or a raise of {@code min.insync.replicas}.
+     * Confirms that the copies of former ISR members are not needed, so that no recovery election waits for them.
      * Returns whether one of them may become possible without a further report or metadata change.
      */
     boolean proposeCompletions() {
@@ -148,7 +150,8 @@ final class IsrPolicy {
         boolean targetsComplete =
                 !info.targetReplicas().isEmpty() && info.getCompleteIsr().containsAll(info.targetReplicas());
         boolean releasePending = !info.getReleasableReplicas().isEmpty();
-        boolean copyCountRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
+        boolean confirmationPending =
+                info.recoveryMinInsyncReplicas() < info.minInsyncReplicas() || canSupersedeReplicas(info);
         // During a handover, the next leader completes them.
         if (!proposer.hasOpenProposal() && info.handoverTarget() == PartitionInfo.NO_BROKER) {
             if (completenessChanged) {
@@ -163,11 +166,17 @@ final class IsrPolicy {
                     && !info.isReleaseAwaitingRepair(replica.getId(), shard::findBroker)) {
                 CodeProbes.recordHit("replication.release_proposed");
                 proposer.proposeChange(Action.RELEASE_REPLICAS, info.isr(), List.of());
-            } else if (copyCountRaised && replicaSet.hasRequiredCopies(highWatermark)) {
+            } else if (confirmationPending && replicaSet.hasRequiredCopies(highWatermark)) {
                 proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }
-        return completenessChanged || targetsComplete || releasePending || copyCountRaised;
+        return completenessChanged || targetsComplete || releasePending || confirmationPending;
+    }
+
+    private boolean canSupersedeReplicas(PartitionInfo info) {
+        return shard.getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
+                && info.getCompleteIsr().size() >= info.minInsyncReplicas()
+                && !info.getSupersedableReplicas().isEmpty();
     }
 
     private boolean hasCompletenessChanged(PartitionInfo info) {

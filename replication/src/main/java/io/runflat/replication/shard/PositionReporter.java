@@ -1,14 +1,21 @@
 package io.runflat.replication.shard;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
+import io.runflat.replication.state.UnreadableRanges;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Answers recovery elections, and repeats the answers until they end. A recovering replica has no role, so its position
@@ -18,10 +25,16 @@ final class PositionReporter {
     private static final long REPEAT_INTERVAL_MS = 250;
     private static final long REQUEST_TIMEOUT_MS = 2_000;
 
+    /** Bounds an answer. The last range then covers all later ones. */
+    private static final int MAX_MISSING_RANGE_COUNT = 16;
+
+    private record ElectionId(PartitionId partitionId, int leaderEpoch) {}
+
     private final ShardContext shard;
     private final ControllerChannel controller;
     private final Collection<Replica> replicas;
     private final Ticker.Task reportTask;
+    private Map<ElectionId, Long> startTimesMs = new HashMap<>();
     private long nextReportTimeMs;
     private boolean requestInFlight;
 
@@ -42,11 +55,13 @@ final class PositionReporter {
         if (requestInFlight || shard.getTimeMs() < nextReportTimeMs) {
             return true;
         }
+        Map<ElectionId, Long> previousStartTimesMs = startTimesMs;
+        startTimesMs = new HashMap<>();
         List<Answer> answers = replicas.stream()
                 .map(Replica::getState)
                 .filter(replica ->
                         replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED)
-                .map(PositionReporter::createAnswer)
+                .map(replica -> createAnswer(replica, previousStartTimesMs))
                 .toList();
         if (answers.isEmpty()) {
             return false;
@@ -59,13 +74,31 @@ final class PositionReporter {
         return true;
     }
 
-    private static Answer createAnswer(ReplicaState replica) {
+    private Answer createAnswer(ReplicaState replica, Map<ElectionId, Long> previousStartTimesMs) {
+        ElectionId electionId =
+                new ElectionId(replica.getId(), replica.getInfo().leaderEpoch());
+        long startTimeMs = previousStartTimesMs.getOrDefault(electionId, shard.getTimeMs());
+        startTimesMs.put(electionId, startTimeMs);
         return new Answer(
                 replica.getId(),
                 replica.getInfo().leaderEpoch(),
                 replica.getDirectory().getId(),
                 replica.getLog().getEndPosition(),
                 replica.getLog().getStartOffset(),
-                !replica.isComplete());
+                !replica.isComplete(),
+                listMissingRanges(replica.getLog()),
+                /* discardedFrame= */ null,
+                shard.getTimeMs() - startTimeMs);
+    }
+
+    private static List<OffsetRange> listMissingRanges(PartitionLog log) {
+        List<OffsetRange> ranges = new ArrayList<>();
+        for (OffsetRange range : UnreadableRanges.listRanges(log)) {
+            ranges.add(
+                    ranges.size() < MAX_MISSING_RANGE_COUNT
+                            ? range
+                            : new OffsetRange(ranges.removeLast().startOffset(), range.endOffset()));
+        }
+        return ranges;
     }
 }

@@ -21,8 +21,13 @@ final class QuarantineRelease {
             for (int index = 0; index < topic.partitions().size(); index++) {
                 PartitionInfo info = topic.partitions().get(index);
                 PartitionId partitionId = new PartitionId(topic.id(), index);
-                if (info.replicas().contains(brokerId)
-                        && !(isReadmitted(info, brokerId, directoryIds) && hasWholeLeader(image, partitionId, info))) {
+                // The files may also be of a partition that has left this broker.
+                boolean isConfirmed = info.forcedElectionEpoch() < 0
+                        && isWhole(image, partitionId, info, info.leader())
+                        && (!info.replicas().contains(brokerId)
+                                || (isReadmitted(info, brokerId, directoryIds)
+                                        && isWhole(image, partitionId, info, brokerId)));
+                if (!isConfirmed) {
                     unconfirmed.add(partitionId);
                 }
             }
@@ -38,11 +43,8 @@ final class QuarantineRelease {
         return info.isr().contains(brokerId) && directoryIds.contains(info.getDirectoryId(brokerId));
     }
 
-    private static boolean hasWholeLeader(ClusterImage image, PartitionId partitionId, PartitionInfo info) {
-        BrokerInfo leader = image.brokers().get(info.leader());
-        return leader != null
-                && info.forcedElectionEpoch() < 0
-                && info.isComplete(info.leader())
-                && !leader.hasDamagedReplica(partitionId);
+    private static boolean isWhole(ClusterImage image, PartitionId partitionId, PartitionInfo info, int brokerId) {
+        BrokerInfo broker = image.brokers().get(brokerId);
+        return broker != null && info.isComplete(brokerId) && !broker.hasDamagedReplica(partitionId);
     }
 }

@@ -268,9 +268,9 @@ final class Settings {
     static final Setting<Integer> RECOVERY_ELECTION_WAIT_MS = define(
             "recovery.election.wait.ms",
             CONTROLLER,
-            createIntRange(0, MAX_VALUE),
+            createIntRange(-1, MAX_VALUE),
             ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
-            "How long a recovery election that has enough answers waits for the remaining replicas.");
+            "How long a recovery election that has enough answers waits for a replica that may hold the only other copy of a record. -1 waits until it answers or an election is forced. With a limit, one old or corrupt disk can lose acknowledged records.");
     static final Setting<Integer> REPLICA_PLACEMENT_WIDTH = define(
             "replica.placement.width",
             CONTROLLER,

@@ -3,11 +3,13 @@ package io.runflat.server.metrics;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.Controller;
 import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.metadata.AwaitedReplicas;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -52,7 +54,17 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
                 Metric.CLUSTER_BROKERS,
                 BrokerState.class,
                 image.brokers().values().stream().map(ControllerMetrics::getBrokerState));
+        List<Integer> awaitedIds = partitions.stream()
+                .flatMap(partition ->
+                        AwaitedReplicas.findAwaitedBrokers(
+                                partition, id -> image.brokers().get(id))
+                                .stream())
+                .toList();
         for (BrokerInfo broker : image.brokers().values()) {
+            scrape.addValue(
+                    Metric.CLUSTER_BROKER_AWAITED_PARTITIONS,
+                    Collections.frequency(awaitedIds, broker.id()),
+                    broker.id());
             for (Impairment cause : Impairment.values()) {
                 scrape.addFlag(
                         Metric.CLUSTER_BROKER_IMPAIRED,

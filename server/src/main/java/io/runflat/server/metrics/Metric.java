@@ -150,6 +150,11 @@ enum Metric {
             "1 while a broker is demoted for a `slow_network`, a `slow_process` or `unreachable_peers`. Active controller only.",
             "broker",
             "cause"),
+    CLUSTER_BROKER_AWAITED_PARTITIONS(
+            CONTROLLER,
+            GAUGE,
+            "Partitions without a leader whose recovery election waits for this broker. Active controller only.",
+            "broker"),
     CLUSTER_PARTITIONS(
             CONTROLLER,
             GAUGE,

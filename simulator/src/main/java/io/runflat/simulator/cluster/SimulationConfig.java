@@ -46,9 +46,6 @@ public record SimulationConfig(
         double followUpProbability,
         List<FaultType> faultTypes) {
 
-    /** Longer than any run, so that a recovery election waits for every replica. */
-    private static final long UNLIMITED_RECOVERY_WAIT_MS = 3_600_000;
-
     /** A null {@code requiredScenario} leaves the scenario to {@code random}. */
     public static SimulationConfig drawConfig(RandomGenerator random, @Nullable Scenario requiredScenario) {
         Scenario scenario = Objects.requireNonNullElse(requiredScenario, Scenario.drawScenario(random));
@@ -74,8 +71,8 @@ public record SimulationConfig(
                         : 64 << 20,
                 scenario == Scenario.TIME_RETENTION ? random.nextInt(2_000, 8_000) : -1,
                 random.nextBoolean()
-                        ? UNLIMITED_RECOVERY_WAIT_MS
-                        : Randomness.drawLogUniform(random, 100, (int) ControllerConfig.DEFAULT_RECOVERY_WAIT_MS),
+                        ? ControllerConfig.DEFAULT_RECOVERY_WAIT_MS
+                        : Randomness.drawLogUniform(random, 100, 10_000),
                 Randomness.drawLogUniform(random, 300, (int) ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS),
                 random.nextBoolean(),
                 drawSubstituteConfig(random),
@@ -95,7 +92,7 @@ public record SimulationConfig(
      * could then count it as intact, which is a second failure and outside the promises.
      */
     public boolean toleratesUndetectedLoss() {
-        return recoveryWaitMs == UNLIMITED_RECOVERY_WAIT_MS;
+        return recoveryWaitMs == ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
     }
 
     private static int drawFaultPhaseMs(RandomGenerator random, Scenario scenario) {

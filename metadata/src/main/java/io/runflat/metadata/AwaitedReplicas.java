@@ -1,0 +1,52 @@
+package io.runflat.metadata;
+
+import io.runflat.common.DirectoryHealth;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the replicas whose answers a recovery election needs. */
+public final class AwaitedReplicas {
+    private AwaitedReplicas() {}
+
+    /**
+     * Returns the absent replicas that may hold one of the required copies of a committed record. That excludes a
+     * superseded replica, and one whose recorded directory has failed or is not among those that its broker registered.
+     */
+    public static List<Integer> findPossibleCopies(
+            PartitionInfo partition, IntFunction<@Nullable BrokerInfo> findBroker, IntPredicate isAbsent) {
+        return findAbsentReplicas(partition, findBroker, isAbsent).stream()
+                .filter(brokerId -> !partition.supersededReplicas().contains(brokerId))
+                .toList();
+    }
+
+    /**
+     * Returns the brokers that must start for a recovery election to continue. A superseded replica is named only if no
+     * other is absent, since the election then lacks intact answers.
+     */
+    public static List<Integer> findAwaitedBrokers(
+            PartitionInfo partition, IntFunction<@Nullable BrokerInfo> findBroker) {
+        if (!partition.recovering()) {
+            return List.of();
+        }
+        IntPredicate isStopped = brokerId -> {
+            BrokerInfo broker = findBroker.apply(brokerId);
+            return broker != null && (broker.fenced() || broker.shuttingDown());
+        };
+        List<Integer> possibleCopies = findPossibleCopies(partition, findBroker, isStopped);
+        return possibleCopies.isEmpty() ? findAbsentReplicas(partition, findBroker, isStopped) : possibleCopies;
+    }
+
+    private static List<Integer> findAbsentReplicas(
+            PartitionInfo partition, IntFunction<@Nullable BrokerInfo> findBroker, IntPredicate isAbsent) {
+        return partition.replicas().stream()
+                .filter(brokerId -> {
+                    BrokerInfo broker = findBroker.apply(brokerId);
+                    return broker != null
+                            && broker.getDirectoryHealth(partition.getDirectoryId(brokerId)) != DirectoryHealth.FAILED
+                            && isAbsent.test(brokerId);
+                })
+                .toList();
+    }
+}
