@@ -13,6 +13,7 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
+import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shard;
@@ -61,7 +62,8 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
 
             @Override
             public AppendOrigin getOrigin() {
-                return new AppendOrigin(new RefusalHistory(), 0, () -> Long.MAX_VALUE, false);
+                return new AppendOrigin(
+                        new RefusalHistory(), new ClientActivity(), 0, 30_000, 0, () -> Long.MAX_VALUE, false);
             }
         });
     }

@@ -21,6 +21,7 @@ import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordComparison;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.testkit.ChecksumCollisions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -210,6 +211,21 @@ class ProduceValidationTest extends ProduceFixture {
         rebuilt[60_000] = 1;
         assertThat(RecordComparison.haveSameRecords(Unpooled.wrappedBuffer(rebuilt), stored))
                 .isFalse();
+    }
+
+    @Test
+    void recordsWithTheSameChecksumAreNotTheSame() {
+        ByteBuf stored = Unpooled.wrappedBuffer(createBatch("none", 100, 1));
+        ByteBuf other = stored.copy();
+        // Any two fields of equal length and checksum can replace each other within a CRC.
+        int valueIndex = RECORDS_INDEX + 20;
+        other.setByte(valueIndex, ~other.getByte(valueIndex));
+        ChecksumCollisions.forceChecksum(
+                other.slice(valueIndex, 16),
+                0,
+                ChecksumCollisions.computeChecksum(stored, valueIndex, valueIndex + 16));
+
+        assertThat(RecordComparison.haveSameRecords(other, stored)).isFalse();
     }
 
     private static byte[] extractRecords(byte[] batch) {

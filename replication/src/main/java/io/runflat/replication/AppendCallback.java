@@ -24,7 +24,7 @@ public interface AppendCallback {
 
     /**
      * Returns a copy of a batch that must wait, at index 0. The callback owns the copy and accounts for its memory, until
-     * {@link #releaseBatchCopy} or the completion. Called at most once.
+     * {@link #releaseBatchCopy} or the completion. There is at most one copy at a time.
      */
     default ByteBuf copyBatch(ByteBuf source, int index, int length) {
         return Unpooled.wrappedBuffer(ByteBufUtil.getBytes(source, index, length));

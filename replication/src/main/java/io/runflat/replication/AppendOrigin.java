@@ -6,8 +6,17 @@ import java.util.function.LongSupplier;
  * The client request that carried a batch. Times are monotonic.
  *
  * @param refusals belongs to the request's connection, and identifies it
+ * @param client belongs to the same connection
+ * @param clientTimeoutMs how long the client waits for the response
+ * @param metadataVersion the ACLs that allowed the request are at least as new as this version
  * @param responseTimeMs when a response with an error was written; {@link Long#MAX_VALUE} until then
  * @param reversesRetries whether the client retries batches without a producer ID byte for byte, but not in their order
  */
 public record AppendOrigin(
-        RefusalHistory refusals, long arrivalTimeMs, LongSupplier responseTimeMs, boolean reversesRetries) {}
+        RefusalHistory refusals,
+        ClientActivity client,
+        long arrivalTimeMs,
+        int clientTimeoutMs,
+        long metadataVersion,
+        LongSupplier responseTimeMs,
+        boolean reversesRetries) {}

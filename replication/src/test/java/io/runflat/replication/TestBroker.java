@@ -71,6 +71,7 @@ final class TestBroker {
 
     private final ControllerChannel controller;
     private final Map<Long, RefusalHistory> connections = new HashMap<>();
+    private final Map<Long, ClientActivity> clients = new HashMap<>();
     private PartitionId partitionId;
     private SimulatedEventLoop walLoop;
     private SimulatedEventLoop shardLoop;
@@ -104,6 +105,7 @@ final class TestBroker {
     void start() {
         epoch++;
         connections.clear();
+        clients.clear();
         process = scheduler.createProcess("broker" + id);
         shardLoop = process.createLoop("shard");
         walLoop = process.createIoLoop("wal");
@@ -258,12 +260,19 @@ final class TestBroker {
                         ? null
                         : new AppendOrigin(
                                 connections.computeIfAbsent(connectionId, _ -> new RefusalHistory()),
+                                getClient(connectionId),
                                 shardLoop.getClock().getMonotonicMs(),
+                                30_000,
+                                manager.getImage().version(),
                                 () -> responseTimeMs[0],
                                 clientsReverseRetries);
             }
         }));
         return result;
+    }
+
+    ClientActivity getClient(long connectionId) {
+        return clients.computeIfAbsent(connectionId, _ -> new ClientActivity());
     }
 
     void execute(Runnable task) {

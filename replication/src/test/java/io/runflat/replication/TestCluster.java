@@ -63,6 +63,7 @@ final class TestCluster implements ControllerChannel {
     int forcedElectionEpoch = -1;
     int clusterVersion = ClusterVersion.LATEST;
     boolean topicDeleted;
+    SecurityImage security = SecurityImage.EMPTY;
 
     private final List<TestBroker> brokers = IntStream.rangeClosed(1, 4)
             .mapToObj(id -> new TestBroker(id, scheduler, network, this, PARTITION_ID))
@@ -184,7 +185,7 @@ final class TestCluster implements ControllerChannel {
                 brokerInfos,
                 new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.id(), topic)),
                 new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)),
-                SecurityImage.EMPTY,
+                security,
                 BrokerOverrides.EMPTY,
                 clusterVersion);
     }

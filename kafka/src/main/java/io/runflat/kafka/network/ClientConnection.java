@@ -7,6 +7,7 @@ import io.netty.channel.ChannelOutboundInvoker;
 import io.runflat.kafka.network.ClientMemory.Pool;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
+import io.runflat.replication.ClientActivity;
 import io.runflat.replication.Shard;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -24,6 +25,7 @@ public final class ClientConnection {
     private final RequestMetrics metrics;
     private final Executor loopFlow;
     private final Executor workerFlow;
+    private final ClientActivity activity = new ClientActivity();
     private final HeldBatchMemory heldBatches;
 
     private Runnable closeListener = () -> {};
@@ -48,6 +50,7 @@ public final class ClientConnection {
         this.metrics = metrics;
         this.loopFlow = limits.workers().createShardFlow(shard.getIndex());
         this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
+        channel.closeFuture().addListener(_ -> activity.markClosed());
         this.heldBatches = new HeldBatchMemory(channel.alloc(), limits.memory());
     }
 
@@ -75,6 +78,10 @@ public final class ClientConnection {
 
     public Channel getChannel() {
         return channel;
+    }
+
+    public ClientActivity getActivity() {
+        return activity;
     }
 
     public ClientSession getSession() {

@@ -199,6 +199,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 timeouts.recordPartialFrame();
             }
             channel.config().setAutoRead(canDispatch() && dispatcher.isIdle() && hasReadMemory());
+            connection.getActivity().setReading(channel.config().isAutoRead(), loop.getClock());
         }
     }
 

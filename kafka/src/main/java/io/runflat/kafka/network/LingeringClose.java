@@ -30,6 +30,7 @@ final class LingeringClose {
             return;
         }
         CodeProbes.recordHit("kafka.lingering_close");
+        connection.getActivity().markOutputClosed();
         responses.discardOutput(() -> completion.complete(null));
         var _ = channel.shutdownOutput();
         connection.getShard().getLoop().scheduleMs(TIMEOUT_MS, () -> completion.complete(null));

@@ -1,16 +1,28 @@
 package io.runflat.kafka.produce;
 
 import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.ClientActivity;
 import io.runflat.replication.RefusalHistory;
 
 /** All that a connection's refusals keep of a Produce request, so that they retain none of its content. Thread-safe. */
 final class RequestTiming {
+    private final ClientActivity client;
     private final long arrivalTimeMs;
+    private final int clientTimeoutMs;
+    private final long metadataVersion;
     private final boolean reversesRetries;
     private volatile long responseTimeMs = Long.MAX_VALUE;
 
-    RequestTiming(long arrivalTimeMs, boolean reversesRetries) {
+    RequestTiming(
+            ClientActivity client,
+            long arrivalTimeMs,
+            int clientTimeoutMs,
+            long metadataVersion,
+            boolean reversesRetries) {
+        this.client = client;
         this.arrivalTimeMs = arrivalTimeMs;
+        this.clientTimeoutMs = clientTimeoutMs;
+        this.metadataVersion = metadataVersion;
         this.reversesRetries = reversesRetries;
     }
 
@@ -24,6 +36,13 @@ final class RequestTiming {
     }
 
     AppendOrigin createOrigin(RefusalHistory refusals) {
-        return new AppendOrigin(refusals, arrivalTimeMs, this::getResponseTimeMs, reversesRetries);
+        return new AppendOrigin(
+                refusals,
+                client,
+                arrivalTimeMs,
+                clientTimeoutMs,
+                metadataVersion,
+                this::getResponseTimeMs,
+                reversesRetries);
     }
 }

@@ -1,9 +1,11 @@
 package io.runflat.kafka.record;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.common.Digests;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
-import java.util.zip.CRC32C;
+import java.security.MessageDigest;
+import java.util.Arrays;
 
 /** Compares batches by their records, apart from timestamps and compression. */
 public final class RecordComparison {
@@ -16,20 +18,20 @@ public final class RecordComparison {
     public static boolean haveSameRecords(ByteBuf first, ByteBuf second) {
         try {
             return RecordBatches.getRecordCount(first, 0) == RecordBatches.getRecordCount(second, 0)
-                    && computeChecksum(first) == computeChecksum(second);
+                    && Arrays.equals(computeDigest(first), computeDigest(second));
         } catch (DecompressionLimitException | MalformedDataException _) {
             return false;
         }
     }
 
-    private static long computeChecksum(ByteBuf batch) {
-        CRC32C checksum = new CRC32C();
+    private static byte[] computeDigest(ByteBuf batch) {
+        MessageDigest digest = Digests.createSha256();
         try (RecordReader reader = RecordReader.openBatch(batch, 0, MAX_DECOMPRESSED_BYTES)) {
-            reader.setFieldChecksum(checksum);
+            reader.setFieldDigest(digest);
             for (int i = RecordBatches.getRecordCount(batch, 0); i > 0; i--) {
                 reader.readRecord();
             }
         }
-        return checksum.getValue();
+        return digest.digest();
     }
 }

@@ -7,7 +7,7 @@ import io.runflat.common.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import java.security.MessageDigest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.SnappyError;
@@ -32,7 +32,7 @@ public final class RecordReader implements AutoCloseable {
     private int index;
     private int endIndex;
     private @Nullable InputStream stream;
-    private @Nullable CRC32C fieldChecksum;
+    private @Nullable MessageDigest fieldDigest;
     private long limitBytes;
     private long decompressedBytes;
     private long baseTimestamp;
@@ -49,9 +49,9 @@ public final class RecordReader implements AutoCloseable {
         return reader;
     }
 
-    /** Adds the lengths and bytes of this batch's keys, values and headers to {@code checksum} as they are read. */
-    void setFieldChecksum(CRC32C checksum) {
-        fieldChecksum = checksum;
+    /** Adds the lengths and bytes of this batch's keys, values and headers to {@code digest} as they are read. */
+    void setFieldDigest(MessageDigest digest) {
+        fieldDigest = digest;
     }
 
     /** The creation time of the last record read. */
@@ -115,7 +115,7 @@ public final class RecordReader implements AutoCloseable {
 
     private void resetState(ByteBuf buffer, int batchIndex, long limitBytes) {
         this.limitBytes = limitBytes;
-        fieldChecksum = null;
+        fieldDigest = null;
         decompressedBytes = 0;
         baseTimestamp = RecordBatches.getBaseTimestamp(buffer, batchIndex);
         index = batchIndex + RecordBatches.HEADER_SIZE;
@@ -152,8 +152,8 @@ public final class RecordReader implements AutoCloseable {
         if (length < minLength) {
             throw new MalformedDataException("invalid " + fieldName + " length " + length);
         }
-        if (fieldChecksum != null) {
-            fieldChecksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, length));
+        if (fieldDigest != null) {
+            fieldDigest.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, length));
         }
         while (length > endIndex - index) {
             length -= endIndex - index;
@@ -165,8 +165,8 @@ public final class RecordReader implements AutoCloseable {
     }
 
     private void skipBytes(int byteCount) {
-        if (fieldChecksum != null) {
-            fieldChecksum.update(window.nioBuffer(index, byteCount));
+        if (fieldDigest != null) {
+            fieldDigest.update(window.nioBuffer(index, byteCount));
         }
         index += byteCount;
     }

@@ -15,6 +15,7 @@ import io.runflat.replication.admission.Decision.Redirect;
 import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
+import io.runflat.replication.protocol.AwaitedRetry;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.PartitionLog;
@@ -50,29 +51,25 @@ public final class AdmissionRules {
 
     private final ReplicaState replica;
     private final PartitionLog log;
-    private final AwaitedRetries awaitedRetries;
+    private final ForwardingRaces races;
     private final BooleanSupplier isLeadershipExpected;
     private final Runnable resumeLater;
     private long nextWarningMs;
 
     /** {@code resumeLater} has the held batches decided again in a later task. */
     AdmissionRules(
-            ReplicaState replica,
-            AwaitedRetries awaitedRetries,
-            BooleanSupplier isLeadershipExpected,
-            Runnable resumeLater) {
+            ReplicaState replica, ForwardingRaces races, BooleanSupplier isLeadershipExpected, Runnable resumeLater) {
         this.replica = replica;
         this.log = replica.getLog();
-        this.awaitedRetries = awaitedRetries;
+        this.races = races;
         this.isLeadershipExpected = isLeadershipExpected;
         this.resumeLater = resumeLater;
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
-        AwaitedRetries.Entry original = awaitedRetries.findOriginal(batch);
-        if (original != null && (leader != null || original.baseOffset() < log.getCommittedOffset())) {
-            CodeProbes.recordHit("replication.awaited_retry");
-            return new Duplicate(leader, original.baseOffset(), original.logAppendTimeMs());
+        Decision forwardingDecision = leader == null ? null : checkForwarding(batch, leader);
+        if (forwardingDecision != null) {
+            return forwardingDecision;
         }
         if (batch.overtakesRetry()) {
             CodeProbes.recordHit("replication.pipelined_batch_refused");
@@ -82,17 +79,6 @@ public final class AdmissionRules {
             return isLeadershipExpected.getAsBoolean() && canWait(batch, SHORT_WAIT_MS)
                     ? Wait.ELECTION
                     : new Redirect();
-        }
-        if (batch.wasAppended && isInLog(batch)) {
-            CodeProbes.recordHit("replication.forwarded_batch_in_log");
-            return new Duplicate(
-                    leader,
-                    RecordBatches.getBaseOffset(batch.source, batch.index),
-                    Decision.readLogAppendTime(batch.source, batch.index));
-        }
-        if (batch.wasAppended && RecordBatches.getBaseOffset(batch.source, batch.index) < log.getStartOffset()) {
-            // The epoch history no longer shows whether the batch was committed.
-            return NOT_LEADER;
         }
         long classification = log.getProducerHistory().classifyBatch(batch.source, batch.index);
         if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
@@ -113,6 +99,37 @@ public final class AdmissionRules {
         return gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
     }
 
+    /** Returns null unless the batch is an awaited retry, or is a forwarded batch that must not be appended. */
+    private @Nullable Decision checkForwarding(IncomingBatch batch, Leader leader) {
+        if (batch.callback instanceof ForwardedAppend forwarded) {
+            if (forwarded.isOutdated(leader.getEpoch(), replica.getShard().getAclVersion())
+                    || races.mayFollowRetry(batch)
+                    || !replica.getAwaitedRetries().hasCapacity()) {
+                return NOT_LEADER;
+            }
+            if (batch.wasAppended && isInLog(batch)) {
+                CodeProbes.recordHit("replication.forwarded_batch_in_log");
+                return new Duplicate(
+                        leader,
+                        RecordBatches.getBaseOffset(batch.source, batch.index),
+                        Decision.readLogAppendTime(batch.source, batch.index));
+            }
+            if (batch.wasAppended && RecordBatches.getBaseOffset(batch.source, batch.index) < log.getStartOffset()) {
+                // The epoch history no longer shows whether the batch was committed.
+                return NOT_LEADER;
+            }
+        } else if (!batch.isForwardable()) {
+            return null;
+        }
+        AwaitedRetry original =
+                replica.getAwaitedRetries().findOriginal(batch.identity.checksum(), batch.source, batch.index);
+        if (original == null) {
+            return null;
+        }
+        CodeProbes.recordHit("replication.awaited_retry");
+        return new Duplicate(leader, original.baseOffset(), original.logAppendTimeMs());
+    }
+
     /** Batches at the same leader epoch and offset are identical. */
     private boolean isInLog(IncomingBatch batch) {
         int epoch = RecordBatches.getLeaderEpoch(batch.source, batch.index);
@@ -128,7 +145,7 @@ public final class AdmissionRules {
                 return canWait(batch, LONG_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
             }
             if (batch.isForwardable()
-                    && awaitedRetries.mayHaveBatchesInTransit(leader.getStartTimeMs())
+                    && races.mayHaveBatchesInTransit(batch, leader.getStartTimeMs())
                     && canWait(batch, SHORT_WAIT_MS)) {
                 return Wait.FORWARDED_BATCHES;
             }

@@ -12,9 +12,11 @@ import io.runflat.replication.admission.Decision.Redirect;
 import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.leader.Leader;
+import io.runflat.replication.protocol.AwaitedRetry;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -28,7 +30,7 @@ public final class AppendAdmission {
     private final ReplicaState replica;
     private final Supplier<@Nullable Leader> findLeader;
     private final BatchForwarder forwarder;
-    private final AwaitedRetries awaitedRetries;
+    private final ForwardingRaces races;
     private final AdmissionRules rules;
     private final WaitingBatches waiting = new WaitingBatches();
     private final Ticker.Task tickTask;
@@ -47,12 +49,12 @@ public final class AppendAdmission {
         this.replica = replica;
         this.findLeader = findLeader;
         this.forwarder = forwarder;
-        this.awaitedRetries = new AwaitedRetries(replica.getShard());
+        this.races = new ForwardingRaces(replica);
         CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
-        this.rules = new AdmissionRules(replica, awaitedRetries, isLeadershipExpected, resumeTask::requestRun);
+        this.rules = new AdmissionRules(replica, races, isLeadershipExpected, resumeTask::requestRun);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
-            return awaitedRetries.removeExpired() || !waiting.isEmpty();
+            return races.removeExpired() || !waiting.isEmpty();
         });
     }
 
@@ -70,11 +72,9 @@ public final class AppendAdmission {
         }
     }
 
-    /** Called when a leader epoch of this replica has ended, before the next role can truncate the log. */
+    /** Called when a leader epoch of this replica has ended. */
     public void onLeaderResigned() {
-        if (replica.getInfo().leader() != replica.getShard().getBrokerId()) {
-            awaitedRetries.removeUncommitted(replica.getLog().getCommittedOffset());
-        }
+        replica.getUnsequencedProducers().removeAll();
     }
 
     /** Called after each event that can end a wait. */
@@ -97,6 +97,9 @@ public final class AppendAdmission {
     /** Returns false if the batch waits. */
     private boolean admitBatch(IncomingBatch batch) {
         Leader leader = findLeader.get();
+        if (leader != null && batch.origin != null && !batch.identity.isIdempotent() && !batch.isForwarded()) {
+            replica.getUnsequencedProducers().recordBatch(batch.origin.client(), batch.arrivalTimeMs);
+        }
         if (waiting.isBlocked(batch)) {
             return holdBatch(batch, null);
         }
@@ -108,7 +111,11 @@ public final class AppendAdmission {
                 batch.rejectBatch(error, leader == null ? RefusalHistory.NO_EPOCH : leader.getEpoch());
             case Append append -> appendBatch(batch, append.leader());
             case Duplicate duplicate -> {
-                awaitedRetries.removeOriginal(batch);
+                if (batch.isForwardable()) {
+                    replica.getAwaitedRetries().removeEntry(duplicate.baseOffset());
+                    duplicate.leader().sendAwaitedRetries();
+                    races.recordActivity();
+                }
                 acceptBatch(batch, duplicate.leader(), duplicate.baseOffset(), duplicate.logAppendTimeMs());
             }
             case Redirect _ -> forwarder.redirectBatch(batch);
@@ -135,8 +142,15 @@ public final class AppendAdmission {
         acceptBatch(batch, leader, baseOffset, logAppendTimeMs);
     }
 
-    /** The batch is in the log at {@code baseOffset}. Without a {@code leader} it is committed. */
-    private void acceptBatch(IncomingBatch batch, @Nullable Leader leader, long baseOffset, long logAppendTimeMs) {
+    /** The batch is in the log at {@code baseOffset}. */
+    private void acceptBatch(IncomingBatch batch, Leader leader, long baseOffset, long logAppendTimeMs) {
+        if (batch.isForwarded()) {
+            awaitRetry(batch, baseOffset, logAppendTimeMs);
+            leader.sendAwaitedRetries();
+        } else if (batch.isForwardable()) {
+            races.recordDirectBatch(batch);
+            tickTask.activate();
+        }
         batch.recordAcceptance();
         if (logAppendTimeMs != Decision.NO_TIMESTAMP) {
             batch.callback.setLogAppendTime(logAppendTimeMs);
@@ -145,12 +159,9 @@ public final class AppendAdmission {
             waiting.markOvertaken(batch);
             passRequired = true;
         }
-        if (batch.isForwarded()) {
-            awaitRetry(batch, baseOffset, logAppendTimeMs);
-        }
         int timeoutMs = (int)
                 (batch.arrivalTimeMs + batch.timeoutMs - replica.getShard().getTimeMs());
-        if (leader == null || batch.isForwarded()) {
+        if (batch.isForwarded()) {
             batch.onAppendComplete(PartitionError.NONE, baseOffset);
         } else if (batch.isForwardable()) {
             leader.awaitCommit(
@@ -167,27 +178,28 @@ public final class AppendAdmission {
     private void completeForwardable(IncomingBatch batch, PartitionError error, long baseOffset, long logAppendTimeMs) {
         if (error == PartitionError.NONE) {
             batch.onAppendComplete(error, baseOffset);
+            return;
+        }
+        // The uncommitted batch is still in memory, also if the role has just ended.
+        replica.getLog().read(baseOffset, baseOffset + batch.recordCount, batch.length, true, (source, index, _, _) -> {
+            batch.source = source;
+            batch.index = index;
+            batch.wasAppended = true;
+        });
+        if (!batch.wasAppended) {
+            batch.onAppendComplete(error, -1);
         } else if (replica.getInfo().leader() == replica.getShard().getBrokerId()) {
             awaitRetry(batch, baseOffset, logAppendTimeMs);
             batch.callback.onAppendComplete(error, -1);
         } else {
-            // The role has just ended, so the uncommitted batch is still in memory.
-            replica.getLog()
-                    .read(baseOffset, baseOffset + batch.recordCount, batch.length, true, (source, index, _, _) -> {
-                        batch.source = source;
-                        batch.index = index;
-                        batch.wasAppended = true;
-                    });
-            if (batch.wasAppended) {
-                forwarder.redirectBatch(batch);
-            } else {
-                batch.onAppendComplete(error, -1);
-            }
+            forwarder.redirectBatch(batch);
         }
     }
 
     private void awaitRetry(IncomingBatch batch, long baseOffset, long logAppendTimeMs) {
-        awaitedRetries.addBatch(batch, baseOffset, logAppendTimeMs);
-        tickTask.activate();
+        ByteBuffer digest = AwaitedRetry.computeDigest(batch.source, batch.index);
+        replica.getAwaitedRetries()
+                .addEntry(new AwaitedRetry(baseOffset, logAppendTimeMs, batch.identity.checksum(), digest));
+        races.recordActivity();
     }
 }

@@ -8,9 +8,12 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.protocol.ForwardingMessages;
+import io.runflat.replication.protocol.ForwardingMessages.Conditions;
 import io.runflat.replication.protocol.ForwardingMessages.Request;
 import io.runflat.replication.protocol.ForwardingMessages.Response;
 import io.runflat.replication.state.ShardContext;
@@ -21,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +32,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The Java producer retries refused batches in reverse order unless they have sequences, and only a refusal tells it
  * of the new leader. So such batches are first stored on that leader, in order, and then refused. The leader recognizes
- * their retries; see {@link AwaitedRetries}.
+ * their retries; see {@link io.runflat.replication.state.AwaitedRetries}.
+ *
+ * <p>A batch that arrives after its retry would be a second copy. So a batch is sent only while its client waits for it, the
+ * leader bounds its time in transit, and within that time the leader recognizes a retry that came first; see {@link
+ * ForwardingRaces}.
  */
 public final class BatchForwarder {
     /** Outlasts the leader's wait for its election. */
     static final int TIMEOUT_MS = 800;
 
+    /** The close of a client whose packets were delayed arrives a round trip after its first request. */
+    private static final long CLOSE_WAIT_MS = 20;
+
+    /** Leaves {@link #TIMEOUT_MS} of the validity of a probe's answer. */
+    private static final long PROBE_INTERVAL_MS = ForwardedAppend.VALIDITY_MS - TIMEOUT_MS;
+
     private record Target(int brokerId, long brokerEpoch, int shardIndex) {}
 
-    private record OpenRequest(IncomingBatch batch, ScheduledTask timeout) {}
+    private record OpenRequest(IncomingBatch batch, int leaderEpoch, long sendTimeMs, ScheduledTask timeout) {}
 
     private final ShardContext shard;
     private final Transport transport;
@@ -54,34 +68,52 @@ public final class BatchForwarder {
     }
 
     void redirectBatch(IncomingBatch batch) {
-        // After a timeout, as in a pause of this broker, the client has retried elsewhere, and this copy would be a
-        // duplicate.
-        boolean isAwaited = !batch.hasTimedOut(shard.getLoop().getClock().getMonotonicMs());
-        BrokerInfo leader =
-                batch.isForwardable() && isAwaited && !batch.overtakesRetry() ? findLeader(batch.partitionId) : null;
-        if (leader == null) {
+        PartitionInfo info = shard.getImage().findPartition(batch.partitionId);
+        BrokerInfo leader = info != null && canForward(batch) ? findLeader(info) : null;
+        if (info == null || leader == null) {
             batch.rejectBatch(PartitionError.NOT_LEADER_OR_FOLLOWER, RefusalHistory.NO_EPOCH);
             return;
         }
         Target target = new Target(leader.id(), leader.epoch(), batch.partitionId.getShardIndex(leader.shardCount()));
-        clients.computeIfAbsent(target, _ -> new Client(target, leader)).sendBatch(batch);
+        clients.computeIfAbsent(target, _ -> new Client(target, leader)).addBatch(batch, info.leaderEpoch());
     }
 
-    private @Nullable BrokerInfo findLeader(PartitionId partitionId) {
-        PartitionInfo info = shard.getImage().findPartition(partitionId);
-        return info == null
-                        || info.leader() == shard.getBrokerId()
-                        || shard.getImage().clusterVersion() == ClusterVersion.INITIAL
+    private boolean canForward(IncomingBatch batch) {
+        return batch.isForwardable() && batch.origin != null && isAwaited(batch.origin) && !batch.overtakesRetry();
+    }
+
+    /** A request that is read soon after a pause, or after reading was suspended, may have any age. */
+    private boolean isAwaited(AppendOrigin origin) {
+        long earliestSendMs = origin.arrivalTimeMs() - ClientActivity.MAX_READ_DELAY_MS;
+        return getNowMs() - origin.arrivalTimeMs() < origin.clientTimeoutMs()
+                && !origin.client().mayHaveAbandonedRequests(earliestSendMs, getNowMs())
+                && !shard.getTicker().hasPausedSince(earliestSendMs);
+    }
+
+    private @Nullable BrokerInfo findLeader(PartitionInfo info) {
+        return info.leader() == shard.getBrokerId() || shard.getImage().clusterVersion() == ClusterVersion.INITIAL
                 ? null
                 : shard.findBroker(info.leader());
+    }
+
+    private long getNowMs() {
+        return shard.getLoop().getClock().getMonotonicMs();
     }
 
     /** One connection per leader shard keeps the order. The clients' in-flight limits bound its queue. */
     private final class Client implements ConnectionListener {
         private final Target target;
         private final Connection connection;
+
+        /** The IDs ascend, and those from {@link #nextUnsentId} are not sent yet. */
         private final Map<Long, OpenRequest> openRequests = new LinkedHashMap<>();
+
         private long nextRequestId;
+        private long nextUnsentId;
+        private boolean connected;
+        private boolean probeOpen;
+        private long probeExpiryMs = Long.MIN_VALUE;
+        private long leaderTimeMs;
 
         Client(Target target, BrokerInfo leader) {
             this.target = target;
@@ -92,22 +124,79 @@ public final class BatchForwarder {
                     this);
         }
 
-        void sendBatch(IncomingBatch batch) {
+        void addBatch(IncomingBatch batch, int leaderEpoch) {
+            batch.copyBytes();
+            long sendTimeMs = Objects.requireNonNull(batch.origin).arrivalTimeMs() + CLOSE_WAIT_MS;
+            ScheduledTask timeout = shard.getLoop().scheduleMs(TIMEOUT_MS, this::close);
+            openRequests.put(nextRequestId++, new OpenRequest(batch, leaderEpoch, sendTimeMs, timeout));
+            // The extra millisecond covers the rounding of the clock.
+            shard.getLoop().scheduleMs(Math.max(0, sendTimeMs + 1 - getNowMs()), this::sendDueBatches);
+            probeIfNeeded();
+        }
+
+        @Override
+        public void onConnected() {
+            connected = true;
+            sendDueBatches();
+        }
+
+        /** Returns whether requests can be sent now. */
+        private boolean probeIfNeeded() {
+            if (connected && !probeOpen && hasConditions() && getNowMs() >= probeExpiryMs) {
+                probeOpen = true;
+                connection.send(allocateMessage(0, true));
+            }
+            return connected && !probeOpen;
+        }
+
+        private boolean hasConditions() {
+            return connection.getProtocolVersion() >= ForwardingMessages.CONDITIONS_VERSION;
+        }
+
+        private ByteBuf allocateMessage(int bodySize, boolean isProbe) {
+            return ForwardingMessages.writeProbeFlag(
+                    connection.allocateMessage(1 + bodySize), connection.getProtocolVersion(), isProbe);
+        }
+
+        private void sendDueBatches() {
+            OpenRequest request;
+            while ((request = openRequests.get(nextUnsentId)) != null
+                    && probeIfNeeded()
+                    && request.sendTimeMs <= getNowMs()) {
+                long requestId = nextUnsentId++;
+                if (canForward(request.batch)) {
+                    sendBatch(requestId, request.batch, request.leaderEpoch);
+                } else {
+                    completeRequest(requestId, false);
+                }
+            }
+        }
+
+        private void sendBatch(long requestId, IncomingBatch batch, int leaderEpoch) {
             CodeProbes.recordHit("replication.batch_forwarded");
-            Request request =
-                    new Request(nextRequestId++, batch.partitionId, batch.identity.checksum(), batch.wasAppended);
-            ByteBuf message = request.writeTo(connection.allocateMessage(Request.SIZE + batch.length));
-            message.writeBytes(batch.source, batch.index, batch.length);
+            ByteBuf message = allocateMessage(Conditions.SIZE + Request.SIZE + batch.length, false);
+            if (hasConditions()) {
+                long metadataVersion = Objects.requireNonNull(batch.origin).metadataVersion();
+                new Conditions(leaderTimeMs, leaderEpoch, metadataVersion).writeTo(message);
+            }
+            new Request(requestId, batch.partitionId, batch.identity.checksum(), batch.wasAppended)
+                    .writeTo(message)
+                    .writeBytes(batch.source, batch.index, batch.length);
             batch.recordAcceptance();
-            openRequests.put(
-                    request.requestId(), new OpenRequest(batch, shard.getLoop().scheduleMs(TIMEOUT_MS, this::close)));
             connection.send(message);
         }
 
         @Override
         public void onMessage(ByteBuf message) {
-            Response response = Response.readFrom(message);
-            completeRequest(response.requestId(), response.accepted());
+            if (ForwardingMessages.readProbeFlag(message, connection.getProtocolVersion())) {
+                leaderTimeMs = ForwardingMessages.readLeaderTimeMs(message);
+                probeExpiryMs = getNowMs() + PROBE_INTERVAL_MS;
+                probeOpen = false;
+                sendDueBatches();
+            } else {
+                Response response = Response.readFrom(message);
+                completeRequest(response.requestId(), response.accepted());
+            }
         }
 
         @Override

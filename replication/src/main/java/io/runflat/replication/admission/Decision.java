@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.leader.Leader;
-import org.jspecify.annotations.Nullable;
 
 /** What happens to a batch now. */
 sealed interface Decision {
@@ -18,9 +17,8 @@ sealed interface Decision {
 
     record Append(Leader leader) implements Decision {}
 
-    /** The batch's content is in the log at {@code baseOffset}, and it succeeds when that is committed. Without
-     * a {@code leader} it already is. */
-    record Duplicate(@Nullable Leader leader, long baseOffset, long logAppendTimeMs) implements Decision {}
+    /** The batch's content is in the log at {@code baseOffset}, and it succeeds when that is committed. */
+    record Duplicate(Leader leader, long baseOffset, long logAppendTimeMs) implements Decision {}
 
     record Reject(PartitionError error) implements Decision {}
 

@@ -1,38 +1,67 @@
 package io.runflat.replication.admission;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.Clock;
 import io.runflat.replication.AppendCallback;
 import io.runflat.replication.AppendOrigin;
+import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.protocol.ForwardingMessages;
+import io.runflat.replication.protocol.ForwardingMessages.Conditions;
 import io.runflat.replication.protocol.ForwardingMessages.Request;
 import io.runflat.replication.protocol.ForwardingMessages.Response;
 import io.runflat.transport.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one forwarded batch once it is in the log. Its retry waits for the commit. */
 final class ForwardedAppend implements AppendCallback {
+    /** The longest time from the answer to a probe until the append. */
+    static final long VALIDITY_MS = 1_000;
+
     final Request request;
+
+    /** Null for a peer with protocol version 2. */
+    private final @Nullable Conditions conditions;
+
     private final Connection connection;
     private final RefusalHistory refusals;
     private final Clock clock;
     private long responseTimeMs = Long.MAX_VALUE;
 
-    ForwardedAppend(Request request, Connection connection, RefusalHistory refusals, Clock clock) {
+    ForwardedAppend(
+            Request request,
+            @Nullable Conditions conditions,
+            Connection connection,
+            RefusalHistory refusals,
+            Clock clock) {
         this.request = request;
+        this.conditions = conditions;
         this.connection = connection;
         this.refusals = refusals;
         this.clock = clock;
     }
 
+    /** Returns whether the batch was delayed, was meant for another epoch, or was allowed by ACLs that have changed. */
+    boolean isOutdated(int leaderEpoch, long aclVersion) {
+        return conditions != null
+                && (clock.getMonotonicMs() - conditions.leaderTimeMs() > VALIDITY_MS
+                        || conditions.leaderEpoch() != leaderEpoch
+                        || conditions.metadataVersion() < aclVersion);
+    }
+
     @Override
     public AppendOrigin getOrigin() {
-        return new AppendOrigin(refusals, clock.getMonotonicMs(), () -> responseTimeMs, false);
+        return new AppendOrigin(
+                refusals, new ClientActivity(), clock.getMonotonicMs(), 0, 0, () -> responseTimeMs, false);
     }
 
     @Override
     public void onAppendComplete(PartitionError error, long baseOffset) {
         responseTimeMs = clock.getMonotonicMs();
         Response response = new Response(request.requestId(), error == PartitionError.NONE);
-        connection.send(response.writeTo(connection.allocateMessage(Response.SIZE)));
+        ByteBuf message = connection.allocateMessage(1 + Response.SIZE);
+        connection.send(
+                response.writeTo(ForwardingMessages.writeProbeFlag(message, connection.getProtocolVersion(), false)));
     }
 }

@@ -6,6 +6,8 @@ import io.runflat.replication.AppendCallback;
 import io.runflat.replication.Partition;
 import io.runflat.replication.RefusalHistory;
 import io.runflat.replication.Shard;
+import io.runflat.replication.protocol.ForwardingMessages;
+import io.runflat.replication.protocol.ForwardingMessages.Conditions;
 import io.runflat.replication.protocol.ForwardingMessages.Request;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
@@ -28,8 +30,15 @@ public final class ForwardingService implements ConnectionListener {
 
     @Override
     public void onMessage(ByteBuf message) {
+        int version = connection.getProtocolVersion();
+        if (ForwardingMessages.readProbeFlag(message, version)) {
+            connection.send(ForwardingMessages.writeProbeFlag(connection.allocateMessage(1 + Long.BYTES), version, true)
+                    .writeLong(clock.getMonotonicMs()));
+            return;
+        }
+        Conditions conditions = version < ForwardingMessages.CONDITIONS_VERSION ? null : Conditions.readFrom(message);
         Request request = Request.readFrom(message);
-        AppendCallback callback = new ForwardedAppend(request, connection, refusals, clock);
+        AppendCallback callback = new ForwardedAppend(request, conditions, connection, refusals, clock);
         int index = message.readerIndex();
         Partition partition = shard.findPartition(request.partitionId());
         if (partition == null) {

@@ -28,6 +28,7 @@ final class IncomingBatch implements AppendCallback {
     ByteBuf source;
 
     int index;
+    private boolean isCopied;
 
     @Nullable
     StoredBatchSearch search;
@@ -74,18 +75,16 @@ final class IncomingBatch implements AppendCallback {
         return origin != null && origin.reversesRetries() && !identity.isIdempotent();
     }
 
-    /** Unlike the shard's time, {@code monotonicMs} includes the pauses of this broker. */
-    boolean hasTimedOut(long monotonicMs) {
-        return origin != null && monotonicMs - origin.arrivalTimeMs() > timeoutMs;
-    }
-
     boolean isForwarded() {
         return callback instanceof ForwardedAppend;
     }
 
     void copyBytes() {
-        source = callback.copyBatch(source, index, length);
-        index = 0;
+        if (!isCopied) {
+            source = callback.copyBatch(source, index, length);
+            index = 0;
+            isCopied = true;
+        }
     }
 
     boolean overtakesRetry() {
@@ -95,6 +94,7 @@ final class IncomingBatch implements AppendCallback {
     /** Releases the bytes, while the batch waits for its commit. */
     void recordAcceptance() {
         source = Unpooled.EMPTY_BUFFER;
+        isCopied = false;
         search = null;
         callback.releaseBatchCopy();
         if (origin != null) {

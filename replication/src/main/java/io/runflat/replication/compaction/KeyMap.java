@@ -1,10 +1,10 @@
 package io.runflat.replication.compaction;
 
+import io.runflat.common.Digests;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +31,7 @@ final class KeyMap {
 
     private final int maxBytes;
     private final long seed;
-    private final MessageDigest sha256 = createDigest();
+    private final MessageDigest sha256 = Digests.createSha256();
 
     /** Entries: offset, length, key. */
     private final List<byte[]> pages = new ArrayList<>();
@@ -199,13 +199,5 @@ final class KeyMap {
 
     private byte[] getPage(int position) {
         return pages.get(position >>> PAGE_BITS);
-    }
-
-    private static MessageDigest createDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("Every JDK must provide SHA-256", e);
-        }
     }
 }

@@ -5,10 +5,12 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordStage;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.replication.protocol.AwaitedRetry;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.state.AwaitedRetries;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
@@ -21,6 +23,7 @@ import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The follower's end of one connection to a leader shard. It coalesces reports and returns byte credit. */
@@ -230,10 +233,34 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     }
 
     @Override
+    public void onAwaitedRetry(long streamId, AwaitedRetry entry) {
+        changeRetries(streamId, retries -> retries.addEntry(entry));
+    }
+
+    @Override
+    public void onRetryRemoved(long streamId, long baseOffset) {
+        changeRetries(streamId, retries -> retries.removeEntry(baseOffset));
+    }
+
+    @Override
+    public void onRetriesCleared(long streamId) {
+        changeRetries(streamId, retries -> retries.truncateTo(0));
+    }
+
+    private void changeRetries(long streamId, Consumer<AwaitedRetries> change) {
+        InboundStream stream = streams.get(streamId);
+        if (stream != null) {
+            change.accept(stream.getReplica().getAwaitedRetries());
+        }
+    }
+
+    @Override
     public void onDiverged(long streamId, LogPosition epochEnd) {
         InboundStream stream = streams.remove(streamId);
         if (stream != null) {
             stream.getFollower().onDiverged(epochEnd);
+            ReplicaState replica = stream.getReplica();
+            replica.getAwaitedRetries().truncateTo(replica.getLog().getEndOffset());
         }
     }
 

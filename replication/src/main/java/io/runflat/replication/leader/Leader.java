@@ -72,6 +72,7 @@ public final class Leader implements OutboundStream.Listener {
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
+        replica.getAwaitedRetries().truncateTo(log.getEndOffset());
         log.appendMarker(epoch);
         self.receivedOffset = log.getEndOffset();
         self.complete = replica.isComplete();
@@ -162,6 +163,11 @@ public final class Leader implements OutboundStream.Listener {
         }
         streams.scheduleSend(length);
         return baseOffset;
+    }
+
+    /** Sends a change of {@link ReplicaState#getAwaitedRetries} that no batch would carry. */
+    public void sendAwaitedRetries() {
+        streams.scheduleSend(0);
     }
 
     /** Completes {@code callback} once the batch at {@code baseOffset} is committed, or with a retriable error. */

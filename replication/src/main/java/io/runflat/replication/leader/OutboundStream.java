@@ -42,6 +42,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     private final ReplicaProgress follower;
     private final PartitionLog log;
     private final long id;
+    private final AwaitedRetrySender retrySender;
 
     /** The follower's log end once it has processed all that was sent. */
     private int sentEpoch;
@@ -70,6 +71,7 @@ final class OutboundStream implements ReplicationSender.Stream {
         this.sender = sender;
         this.follower = follower;
         this.log = replica.getLog();
+        this.retrySender = new AwaitedRetrySender(replica.getAwaitedRetries());
         this.id = subscription.streamId();
         this.sentEpoch = subscription.end().epoch();
         this.sentOffset = subscription.end().offset();
@@ -178,6 +180,9 @@ final class OutboundStream implements ReplicationSender.Stream {
             if (replica.getTopic().config().isCompacted() || ranges.getCompactedEndOffset() > 0) {
                 LeaderMessages.writeCompactionOffsets(message, id, ranges.getPurgeOffset(), ranges.getCleanOffset());
             }
+        }
+        if (sender.getProtocolVersion() >= LeaderMessages.AWAITED_RETRIES_VERSION) {
+            retrySender.writeChanges(message, id);
         }
         if (!writeSnapshotIfNeeded(message)) {
             return;

@@ -5,12 +5,55 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 
-/** The messages with which a broker passes a client's batch to the partition's leader. Since protocol version 2. */
+/**
+ * The messages with which a broker passes a client's batch to the partition's leader. Since protocol version 2.
+ *
+ * <p>Since version 3, each message starts with a boolean that says whether it is a probe or its answer. The answer has the leader's
+ * monotonic time, which the following requests return in their {@link Conditions}.
+ */
 public final class ForwardingMessages {
+    public static final int CONDITIONS_VERSION = 3;
+
     private ForwardingMessages() {}
 
     public static String getServiceName(int shardIndex) {
         return "forwarding/" + shardIndex;
+    }
+
+    /** Reads the start of a message. */
+    public static boolean readProbeFlag(ByteBuf message, int protocolVersion) {
+        if (protocolVersion < CONDITIONS_VERSION) {
+            return false;
+        }
+        Fields.requireBytes(message, Byte.BYTES);
+        return message.readBoolean();
+    }
+
+    public static ByteBuf writeProbeFlag(ByteBuf message, int protocolVersion, boolean isProbe) {
+        return protocolVersion < CONDITIONS_VERSION ? message : message.writeBoolean(isProbe);
+    }
+
+    public static long readLeaderTimeMs(ByteBuf message) {
+        return Fields.readLong(message);
+    }
+
+    /**
+     * Precedes a request since version 3. The leader refuses a batch for which any of these is outdated.
+     *
+     * @param leaderTimeMs from the answer to a recent probe
+     * @param metadataVersion the ACLs that allowed the batch are at least as new as this version
+     */
+    public record Conditions(long leaderTimeMs, int leaderEpoch, long metadataVersion) {
+        public static final int SIZE = 2 * Long.BYTES + Integer.BYTES;
+
+        public static Conditions readFrom(ByteBuf message) {
+            Fields.requireBytes(message, SIZE);
+            return new Conditions(message.readLong(), message.readInt(), message.readLong());
+        }
+
+        public void writeTo(ByteBuf message) {
+            message.writeLong(leaderTimeMs).writeInt(leaderEpoch).writeLong(metadataVersion);
+        }
     }
 
     /**

@@ -12,6 +12,8 @@ public final class LeaderMessages {
     public static final int HEADER_SIZE = Long.BYTES;
     public static final int DATA_ENTRY_OVERHEAD = Fields.ENTRY_HEADER_SIZE + Fields.POSITION_SIZE + Integer.BYTES;
 
+    public static final int AWAITED_RETRIES_VERSION = 3;
+
     private static final byte DATA = 1;
     private static final byte VERSION_1_SNAPSHOT = 2;
     private static final byte LOG_START = 3;
@@ -21,6 +23,9 @@ public final class LeaderMessages {
     private static final byte SKIP = 7;
     private static final byte COMPACTION_OFFSETS = 8;
     private static final byte LOST_RANGE = 9;
+    private static final byte AWAITED_RETRY = 20;
+    private static final byte RETRY_REMOVED = 21;
+    private static final byte RETRIES_CLEARED = 22;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -46,6 +51,15 @@ public final class LeaderMessages {
          * above the leader's {@code cleanOffset}.
          */
         void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset);
+
+        /** Since version 3. Precedes the entry's batch. */
+        void onAwaitedRetry(long streamId, AwaitedRetry entry);
+
+        /** Since version 3. */
+        void onRetryRemoved(long streamId, long baseOffset);
+
+        /** Since version 3, before a stream's first data. The leader's entries follow in the same message. */
+        void onRetriesCleared(long streamId);
 
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
         void onDiverged(long streamId, LogPosition epochEnd);
@@ -104,6 +118,18 @@ public final class LeaderMessages {
                 .writeLong(cleanOffset);
     }
 
+    public static void writeAwaitedRetry(ByteBuf message, long streamId, AwaitedRetry entry) {
+        entry.writeTo(Fields.writeEntryHeader(message, AWAITED_RETRY, streamId));
+    }
+
+    public static void writeRetryRemoved(ByteBuf message, long streamId, long baseOffset) {
+        Fields.writeEntryHeader(message, RETRY_REMOVED, streamId).writeLong(baseOffset);
+    }
+
+    public static void writeRetriesCleared(ByteBuf message, long streamId) {
+        Fields.writeEntryHeader(message, RETRIES_CLEARED, streamId);
+    }
+
     public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
         Fields.writePosition(Fields.writeEntryHeader(message, DIVERGED, streamId), epochEnd);
     }
@@ -132,6 +158,9 @@ public final class LeaderMessages {
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
                 case COMPACTION_OFFSETS ->
                     handler.onCompactionOffsets(streamId, Fields.readLong(message), Fields.readLong(message));
+                case AWAITED_RETRY -> handler.onAwaitedRetry(streamId, AwaitedRetry.readFrom(message));
+                case RETRY_REMOVED -> handler.onRetryRemoved(streamId, Fields.readLong(message));
+                case RETRIES_CLEARED -> handler.onRetriesCleared(streamId);
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {
                     Fields.requireBytes(message, Byte.BYTES);

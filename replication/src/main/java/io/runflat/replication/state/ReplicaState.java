@@ -18,6 +18,8 @@ public final class ReplicaState {
     private final DataDirectory directory;
     private final LogStore store;
     private final PartitionLog log;
+    private final AwaitedRetries awaitedRetries;
+    private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
     private TopicInfo topic;
     private PartitionInfo info;
     private long leaderHighWatermark;
@@ -33,6 +35,7 @@ public final class ReplicaState {
         this.directory = directory;
         this.store = store;
         this.log = log;
+        this.awaitedRetries = new AwaitedRetries(shard);
         this.topic = topic;
         this.info = topic.partitions().get(log.getPartitionId().index());
     }
@@ -55,6 +58,14 @@ public final class ReplicaState {
 
     public PartitionLog getLog() {
         return log;
+    }
+
+    public AwaitedRetries getAwaitedRetries() {
+        return awaitedRetries;
+    }
+
+    public UnsequencedProducers getUnsequencedProducers() {
+        return unsequencedProducers;
     }
 
     public TopicInfo getTopic() {

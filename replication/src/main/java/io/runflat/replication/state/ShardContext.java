@@ -29,6 +29,11 @@ public final class ShardContext {
     private ClusterImage image = ClusterImage.EMPTY;
     private long brokerEpoch = NOT_REGISTERED;
     private long followerDelayNanos;
+    private long aclVersion;
+
+    /** The sum over the shard's {@link AwaitedRetries}. */
+    int awaitedRetryCount;
+
     private volatile long leaseExpiryNanos;
 
     /** The longest validity that a lease had on arrival. One thread writes it. */
@@ -174,7 +179,17 @@ public final class ShardContext {
         return image;
     }
 
+    /** A metadata version since which the ACLs have not changed. */
+    public long getAclVersion() {
+        return aclVersion;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.
     public void setImage(ClusterImage image) {
+        if (brokerEpoch == NOT_REGISTERED
+                || image.security().acls() != this.image.security().acls()) {
+            aclVersion = image.version();
+        }
         this.image = image;
         if (brokerEpoch == NOT_REGISTERED) {
             brokerEpoch = Objects.requireNonNull(

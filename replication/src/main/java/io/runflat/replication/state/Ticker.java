@@ -1,6 +1,7 @@
 package io.runflat.replication.state;
 
 import io.runflat.common.EventLoop;
+import io.runflat.replication.ClientActivity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,7 @@ public final class Ticker {
     private int nextTaskIndex;
     private long lastTickMs;
     private long timeMs;
+    private long lastPauseEndMs = Long.MIN_VALUE;
 
     public final class Task {
         private final BooleanSupplier action;
@@ -60,8 +62,21 @@ public final class Ticker {
         return timeMs;
     }
 
+    /** Returns whether a pause of the loop above {@link ClientActivity#MAX_READ_DELAY_MS} ended at or after the monotonic {@code sinceMs}. */
+    public boolean hasPausedSince(long sinceMs) {
+        recordPause(loop.getClock().getMonotonicMs());
+        return lastPauseEndMs >= sinceMs;
+    }
+
+    private void recordPause(long nowMs) {
+        if (nowMs - lastTickMs > ClientActivity.MAX_READ_DELAY_MS) {
+            lastPauseEndMs = nowMs;
+        }
+    }
+
     private void runTick() {
         long nowMs = loop.getClock().getMonotonicMs();
+        recordPause(nowMs);
         if (nowMs - lastTickMs > 2 * INTERVAL_MS) {
             LOG.debug("The event loop was {} ms late", nowMs - lastTickMs - INTERVAL_MS);
         }

@@ -1,0 +1,70 @@
+package io.runflat.replication.admission;
+
+import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.state.ReplicaState;
+import java.util.ArrayDeque;
+
+/** Orders the batches that a client sends to one partition's leader with those that it sent via a peer. */
+final class ForwardingRaces {
+    /** The transit to the peer, and as long again for the forwarding. */
+    private static final long FIRST_BATCH_WAIT_MS = 2 * RefusalHistory.TRANSIT_TIME_MS;
+
+    /** Twice the interval at which the Java client and kafka-python refresh their metadata by default. */
+    private static final long STALE_METADATA_MS = 600_000;
+
+    /** A forwarded batch is valid for a third of this. The rest covers a close that its forwarder has not seen yet. */
+    private static final long DIRECT_BATCH_RETENTION_MS = 3 * ForwardedAppend.VALIDITY_MS;
+
+    private record DirectBatch(int checksum, long timeMs) {}
+
+    private final ReplicaState replica;
+    private final ArrayDeque<DirectBatch> directBatches = new ArrayDeque<>(0);
+    private long lastActivityMs = -RefusalHistory.TRANSIT_TIME_MS;
+
+    ForwardingRaces(ReplicaState replica) {
+        this.replica = replica;
+    }
+
+    /** Records a forwarded batch or its retry. */
+    void recordActivity() {
+        lastActivityMs = replica.getShard().getTimeMs();
+    }
+
+    /** Records a forwardable batch that was accepted from its client. */
+    void recordDirectBatch(IncomingBatch batch) {
+        removeExpired();
+        directBatches.add(
+                new DirectBatch(batch.identity.checksum(), replica.getShard().getTimeMs()));
+    }
+
+    /** Returns whether any batch remains. */
+    boolean removeExpired() {
+        long thresholdMs = replica.getShard().getTimeMs() - DIRECT_BATCH_RETENTION_MS;
+        while (!directBatches.isEmpty() && directBatches.element().timeMs < thresholdMs) {
+            directBatches.remove();
+        }
+        return !directBatches.isEmpty();
+    }
+
+    /** A checksum suffices: after a false match the forwarded batch is refused, and its retry is stored. */
+    boolean mayFollowRetry(IncomingBatch forwarded) {
+        return directBatches.stream().anyMatch(direct -> direct.checksum == forwarded.identity.checksum());
+    }
+
+    /**
+     * Returns whether earlier batches of this client may still be on their way via a peer. A client changes to this leader when
+     * it learns of the election, which can be minutes later, and its first batch here shows that.
+     */
+    boolean mayHaveBatchesInTransit(IncomingBatch batch, long epochStartMs) {
+        long nowMs = replica.getShard().getTimeMs();
+        boolean mayHaveChangedLeader = replica.getInfo().leaderEpoch() > 0 && nowMs < epochStartMs + STALE_METADATA_MS;
+        if (mayHaveChangedLeader && batch.origin != null) {
+            long firstArrivalMs =
+                    replica.getUnsequencedProducers().getFirstArrivalTimeMs(batch.origin.client(), batch.arrivalTimeMs);
+            if (nowMs <= firstArrivalMs + FIRST_BATCH_WAIT_MS) {
+                return true;
+            }
+        }
+        return nowMs < lastActivityMs + RefusalHistory.TRANSIT_TIME_MS;
+    }
+}

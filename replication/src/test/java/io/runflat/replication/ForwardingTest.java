@@ -1,0 +1,161 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
+import io.runflat.metadata.security.AclSet;
+import io.runflat.metadata.security.SecurityImage;
+import io.runflat.replication.TestBroker.AppendResult;
+import io.runflat.testkit.ChecksumCollisions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Broker 1 has handed over to broker 2, and gets batches of a client that reverses its retries. */
+class ForwardingTest {
+    private static final long CONNECTION_ID = 1;
+    private static final int CHECKSUM_INDEX = 17;
+    private static final int CHECKSUMMED_INDEX = 21;
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker formerLeader = cluster.getBroker(1);
+    private final TestBroker leader = cluster.getBroker(2);
+    private final ByteBuf batch = createBatch(1);
+
+    @BeforeEach
+    void handOver() {
+        List.of(1, 2, 3).forEach(id -> cluster.getBroker(id).clientsReverseRetries = true);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(5_000);
+    }
+
+    @Test
+    void otherBatchWithTheSameChecksumIsStored() {
+        ByteBuf other = createBatch(2);
+        ChecksumCollisions.forceChecksum(other, CHECKSUMMED_INDEX, batch.getInt(CHECKSUM_INDEX));
+        other.setInt(CHECKSUM_INDEX, batch.getInt(CHECKSUM_INDEX));
+        assertThat(RecordBatches.isValid(other, 0, TestBroker.BATCH_SIZE)).isTrue();
+        sendBatch(formerLeader, batch);
+
+        assertThat(sendBatch(leader, other).baseOffset).isEqualTo(1);
+        assertThat(sendBatch(leader, batch).baseOffset).isZero();
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nextLeaderRecognizesTheRetry(boolean isRestarted) {
+        TestBroker nextLeader = cluster.getBroker(3);
+        sendBatch(formerLeader, batch);
+        if (isRestarted) {
+            nextLeader.crash();
+            nextLeader.start();
+            cluster.publishImage();
+        }
+        cluster.scheduler.runForMs(500);
+        leader.crash();
+        cluster.electLeader(3, List.of(1, 3));
+        cluster.scheduler.runForMs(120_000);
+
+        assertThat(sendBatch(nextLeader, batch).baseOffset).isZero();
+        assertThat(nextLeader.readCommitted()).containsExactly(1L);
+    }
+
+    @Test
+    void nextLeaderStoresAnIdenticalBatchAfterTheRetry() {
+        sendBatch(formerLeader, batch);
+        cluster.scheduler.runForMs(500);
+        sendBatch(leader, batch);
+        cluster.scheduler.runForMs(10);
+        cluster.electLeader(3, List.of(1, 2, 3));
+
+        assertThat(sendBatch(cluster.getBroker(3), batch).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void batchThatIsReadAfterAPauseIsNotForwarded() {
+        formerLeader.process.pause();
+        AppendResult stale = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.commitIsr(2, 3);
+        sendBatch(leader, batch);
+        cluster.commitValues(2);
+        cluster.scheduler.runForMs(36_000);
+        formerLeader.process.resume();
+
+        assertRefusedAndStored(stale, 1L, 2L);
+    }
+
+    @Test
+    void batchThatIsReadAfterReadingWasSuspendedIsNotForwarded() {
+        ClientActivity client = formerLeader.getClient(CONNECTION_ID);
+        client.setReading(false, formerLeader.process);
+        cluster.scheduler.runForMs(36_000);
+        client.setReading(true, formerLeader.process);
+
+        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
+    }
+
+    @Test
+    void batchIsNotForwardedIfTheCloseFollowsIt() {
+        AppendResult stale = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(5);
+        formerLeader.getClient(CONNECTION_ID).markClosed();
+
+        assertRefusedAndStored(stale);
+    }
+
+    @Test
+    void batchThatFollowsItsRetryIsNotStored() {
+        sendBatch(leader, batch);
+
+        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID), 1L);
+    }
+
+    @Test
+    void batchThatWasDelayedAfterItsForwardingIsNotStored() {
+        AppendResult stale = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(15);
+        leader.process.pause();
+        cluster.scheduler.runForMs(5_000);
+        leader.process.resume();
+
+        assertRefusedAndStored(stale);
+    }
+
+    @Test
+    void batchThatOlderAclsAllowedIsNotStored() {
+        cluster.security =
+                new SecurityImage(new AclSet(List.of()), cluster.security.credentials(), cluster.security.quotas());
+        cluster.publishImage(2, 3);
+
+        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
+    }
+
+    @Test
+    void firstDirectBatchOfAnIdleClientWaitsForTheOneInTransit() {
+        AppendResult second = leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(RefusalHistory.TRANSIT_TIME_MS);
+        formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+
+        cluster.waitForResult(second);
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L);
+    }
+
+    private void assertRefusedAndStored(AppendResult result, Long... expectedValues) {
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(leader.getLog().getEndOffset()).isEqualTo(expectedValues.length);
+        assertThat(leader.readCommitted()).containsExactly(expectedValues);
+    }
+
+    private AppendResult sendBatch(TestBroker broker, ByteBuf source) {
+        return cluster.waitForResult(broker.appendBatch(source.copy(), CONNECTION_ID));
+    }
+
+    private ByteBuf createBatch(long value) {
+        return formerLeader.createBatch(value, RecordBatches.NO_PRODUCER_ID, -1, -1);
+    }
+}
