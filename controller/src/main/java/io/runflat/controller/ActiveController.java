@@ -178,6 +178,7 @@ final class ActiveController {
         recoveries.advanceTime(elapsedMs);
         preferredElections.advanceTime(elapsedMs, brokers.hasUnresponsiveBroker());
         clusterVersion.advanceTime(elapsedMs);
+        topicConfigs.applyBrokerDefaults();
         tombstones.advanceTime(elapsedMs);
         deferredRequests.advanceTime(elapsedMs);
         responses.advanceTime(elapsedMs);
@@ -197,7 +198,7 @@ final class ActiveController {
             return;
         }
         switch (body) {
-            case RegisterBrokerRequest request -> serveRequest(request, registrations::registerBroker, responder);
+            case RegisterBrokerRequest request -> serveRequest(request, this::registerBroker, responder);
             case AlterPartitionsRequest request -> serveRequest(request, proposals::alterPartitions, responder);
             case ReportPositionsRequest request -> serveRequest(request, recoveries::reportPositions, responder);
             case AllocateProducerIdsRequest request -> serveRequest(request, this::allocateProducerIds, responder);
@@ -288,6 +289,13 @@ final class ActiveController {
             Q request, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
         serveAdminRequest(
                 request, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
+    }
+
+    /** A raised retention default is in the registration's entry, so the broker never deletes by the previous one. */
+    private RegisterBrokerRequest.Response registerBroker(RegisterBrokerRequest request) {
+        RegisterBrokerRequest.Response response = registrations.registerBroker(request);
+        topicConfigs.applyBrokerDefaults();
+        return response;
     }
 
     private Outcome.Response deleteTopics(DeleteTopicsRequest request) {

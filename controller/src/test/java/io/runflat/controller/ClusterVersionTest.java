@@ -7,6 +7,8 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
@@ -17,6 +19,8 @@ import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster that the previous release formed, and whose second controller still runs that release. */
 class ClusterVersionTest {
@@ -74,6 +78,32 @@ class ClusterVersionTest {
         assertThat(createCompactedTopic("table").error()).isEqualTo(ControllerError.NONE);
         assertThat(createCompactedTopic(TopicInfo.OFFSETS_TOPIC_NAME).error())
                 .isEqualTo(ControllerError.INVALID_CONFIG);
+    }
+
+    @Test
+    void createsTopicWithoutTheDefaultsThatAnOldControllerWouldRefuse() {
+        var defaults = new TopicDefaults(
+                1, 3, Map.of("delete.retention.ms", "86400000", "compression.type", "zstd", "segment.ms", "9"));
+        var topic = new CreateTopicsRequest.Topic("topic", 1, 3, List.of(), Map.of());
+
+        var result = cluster.send(new CreateTopicsRequest(List.of(topic), defaults, false))
+                .results()
+                .getFirst();
+
+        assertThat(result.outcome().error()).isEqualTo(ControllerError.NONE);
+        assertThat(result.topic().config().brokerDefaults()).isEqualTo(Map.of("segment.ms", "9"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"compression.type, zstd", "flush.ms, 1", "preallocate, true", "message.timestamp.after.max.ms, 1"})
+    void refusesSettingThatAnOldControllerWouldRefuseUntilTheVersionRises(String name, String value) {
+        var request = TopicControlTest.createAlteration(
+                cluster.createPartition("topic", 1, 2, 3).topicId(), new Change(name, Operation.SET, value));
+        assertThat(cluster.send(request).outcomes().getFirst().message()).contains("requires cluster version 2");
+
+        cluster.oldEndpoints.clear();
+        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
+        assertThat(cluster.send(request).outcomes()).allMatch(Outcome::isSuccess);
     }
 
     private Outcome createCompactedTopic(String name) {

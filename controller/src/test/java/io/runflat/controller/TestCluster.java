@@ -54,6 +54,7 @@ final class TestCluster {
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
     Long brokerHeapBytes;
+    Map<String, String> brokerTopicDefaults;
     TestLog log = new TestLog(scheduler);
     private final Map<Integer, Controller> controllers = new TreeMap<>();
     private final Map<Integer, TestBroker> brokers = new TreeMap<>();

@@ -22,8 +22,14 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,18 +51,30 @@ class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    private final RunflatLauncher previous =
-            new RunflatLauncher(Path.of(System.getProperty(PREVIOUS_LAUNCHER_PROPERTY)));
+    private final RunflatLauncher previous;
+    private final int previousClusterVersion;
     private final RunflatLauncher current = RunflatLauncher.findLauncher();
     private final List<Path> historyFiles = new ArrayList<>();
     private ClusterOptions options;
     private LocalCluster cluster;
     private OperatorCommands commands;
+    private int stepCount;
+
+    RollingUpgradeIT() {
+        this(PREVIOUS_LAUNCHER_PROPERTY, ClusterVersion.LATEST - 1);
+    }
+
+    RollingUpgradeIT(String launcherProperty, int previousClusterVersion) {
+        this.previous = new RunflatLauncher(Path.of(System.getProperty(launcherProperty)));
+        this.previousClusterVersion = previousClusterVersion;
+    }
 
     @BeforeEach
     void startPreviousRelease() {
         options = TestCluster.createOptions(directory, 4, 3)
                 .setProperty(Node::isBroker, "offsets.topic.num.partitions", "6")
+                // Release 0.1.0 ignores this default, and refuses a creation request that carries it.
+                .setProperty(Node::isBroker, "log.cleaner.delete.retention.ms", "86400000")
                 .setLauncher(previous);
         cluster = LocalCluster.startCluster(options);
         commands = new OperatorCommands(directory, cluster);
@@ -72,7 +90,7 @@ class RollingUpgradeIT {
         runUnderLoad(() -> {
             restartNodes(cluster.getControllerIds(), current);
             restartNodes(List.of(1, 2, 3), current);
-            assertClusterVersion(ClusterVersion.INITIAL);
+            assertClusterVersion(previousClusterVersion);
             restartNodes(List.of(4), current);
             assertClusterVersion(ClusterVersion.LATEST);
             replaceDisk(1, current);
@@ -108,7 +126,7 @@ class RollingUpgradeIT {
             replaceDisk(1, previous);
             restartNodes(controllerIds.subList(0, 1), previous);
             restartNodes(List.of(1, 3, 4), current);
-            assertClusterVersion(ClusterVersion.INITIAL);
+            assertClusterVersion(previousClusterVersion);
             restartNodes(List.of(controllerIds.getFirst(), controllerIds.getLast()), current);
             assertClusterVersion(ClusterVersion.LATEST);
         });
@@ -165,6 +183,21 @@ class RollingUpgradeIT {
                     .isTrue();
             cluster.startNode(nodeId);
             commands.waitUntilHealthy();
+            createAndChangeTopic();
+        }
+    }
+
+    private void createAndChangeTopic() {
+        String name = "step-" + stepCount++;
+        var change = new AlterConfigOp(new ConfigEntry("retention.ms", "604800000"), AlterConfigOp.OpType.SET);
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+            assertThat(admin.createTopics(List.of(new NewTopic(name, 1, (short) 3)))
+                            .all())
+                    .succeedsWithin(JavaClients.TIMEOUT);
+            assertThat(admin.incrementalAlterConfigs(
+                                    Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(change)))
+                            .all())
+                    .succeedsWithin(JavaClients.TIMEOUT);
         }
     }
 

@@ -12,6 +12,7 @@ import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.kafka.protocol.ControllerErrors;
 import io.runflat.kafka.protocol.TopicReference;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.Map;
@@ -157,6 +158,21 @@ class AdminTest {
         });
         assertThat(results.get(1).configs().getFirst().name()).isEqualTo("num.partitions");
         assertThat(results.get(2).errorCode()).isEqualTo(Errors.INVALID_REQUEST.code());
+    }
+
+    @Test
+    void describesADefaultThatThisBrokerDoesNotHaveAsASettingOfTheTopic() {
+        broker.createTopic("old", 1, TopicConfig.create(Map.of(), Map.of("retention.ms", "5000")));
+        var request = new DescribeConfigsRequestData()
+                .setResources(List.of(createResource(ConfigResource.Type.TOPIC, "old")
+                        .setConfigurationKeys(List.of("retention.ms", "segment.ms"))));
+
+        var results =
+                client.callApi(request, 4, DescribeConfigsResponseData.class).results();
+
+        assertThat(results.getFirst().configs())
+                .extracting(entry -> entry.value() + " " + ConfigSource.forId(entry.configSource()))
+                .containsExactly("5000 TOPIC_CONFIG", "604800000 DEFAULT_CONFIG");
     }
 
     @Test

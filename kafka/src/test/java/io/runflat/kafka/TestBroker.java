@@ -148,10 +148,14 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     }
 
     TopicInfo createTopic(String name, int partitionCount, Map<String, String> settings) {
+        return createTopic(name, partitionCount, TopicConfig.create(settings, Map.of()));
+    }
+
+    TopicInfo createTopic(String name, int partitionCount, TopicConfig config) {
         TopicInfo topic = new TopicInfo(
                 TopicId.generate(scheduler.createRandom()),
                 name,
-                TopicConfig.create(settings, Map.of()),
+                config,
                 new ArrayList<>(Collections.nCopies(partitionCount, createPartitionInfo(BROKER_ID, LEADER_EPOCH))));
         topics.put(topic.id(), topic);
         topicsByName.put(name, topic);

@@ -24,16 +24,18 @@ public sealed interface MetadataRecord {
      *
      * @param retiredDirectories directories of earlier registrations, newest first, kept for their witnesses
      * @param heapBytes null if the broker or the controller that registered it is of an earlier release
+     * @param topicDefaults the broker's {@link TopicDefaults#settings}; null in the same cases
      */
     @WireTag(2)
     record Broker(
             BrokerInfo info,
             long incarnationId,
             List<BrokerInfo.Directory> retiredDirectories,
-            @Nullable Long heapBytes)
+            @Nullable Long heapBytes,
+            @Nullable Map<String, String> topicDefaults)
             implements MetadataRecord {
         public Broker(BrokerInfo info, long incarnationId, List<BrokerInfo.Directory> retiredDirectories) {
-            this(info, incarnationId, retiredDirectories, null);
+            this(info, incarnationId, retiredDirectories, null, null);
         }
     }
 

@@ -4,13 +4,15 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The effective settings of a topic. Its {@code min.insync.replicas}, capped at the replica count, is in each {@link
  * PartitionInfo}.
  *
  * @param overrides the settings given for this topic, by their Kafka names
- * @param brokerDefaults the defaults from the configuration of the broker that created the topic, by the same names
+ * @param brokerDefaults the defaults in effect, by the same names: those of the creation, with the longest retention of any broker
+ * @param creationDefaults the defaults of the broker that created the topic, or null if they equal {@code brokerDefaults}
  */
 public record TopicConfig(
         long retentionMs,
@@ -20,7 +22,8 @@ public record TopicConfig(
         int maxMessageBytes,
         boolean logAppendTime,
         Map<String, String> overrides,
-        Map<String, String> brokerDefaults) {
+        Map<String, String> brokerDefaults,
+        @Nullable Map<String, String> creationDefaults) {
     public static final TopicConfig DEFAULT = create(Map.of(), Map.of());
 
     /** Where an effective value comes from, in order of precedence. */
@@ -32,8 +35,11 @@ public record TopicConfig(
 
     /** @throws IllegalArgumentException with a message for the user if a name or a value is invalid or not supported */
     public static TopicConfig create(Map<String, String> overrides, Map<String, String> brokerDefaults) {
-        Map<String, String> topic = normalizeValues(overrides);
-        Map<String, String> broker = normalizeValues(brokerDefaults);
+        return create(normalizeValues(overrides), normalizeValues(brokerDefaults), null);
+    }
+
+    private static TopicConfig create(
+            Map<String, String> topic, Map<String, String> broker, @Nullable Map<String, String> creation) {
         return new TopicConfig(
                 Long.parseLong(resolveValue(TopicSetting.RETENTION_MS, topic, broker)),
                 Long.parseLong(resolveValue(TopicSetting.RETENTION_BYTES, topic, broker)),
@@ -42,7 +48,18 @@ public record TopicConfig(
                 Integer.parseInt(resolveValue(TopicSetting.MAX_MESSAGE_BYTES, topic, broker)),
                 resolveValue(TopicSetting.MESSAGE_TIMESTAMP_TYPE, topic, broker).equals("LogAppendTime"),
                 topic,
-                broker);
+                broker,
+                creation);
+    }
+
+    public Map<String, String> getCreationDefaults() {
+        return creationDefaults == null ? brokerDefaults : creationDefaults;
+    }
+
+    /** Keeps the overrides and the creation defaults. */
+    public TopicConfig replaceBrokerDefaults(Map<String, String> defaults) {
+        Map<String, String> creation = getCreationDefaults();
+        return create(overrides, normalizeValues(defaults), creation.equals(defaults) ? null : creation);
     }
 
     public boolean isCompacted() {
@@ -81,7 +98,7 @@ public record TopicConfig(
     }
 
     private static String resolveValue(TopicSetting setting, Map<String, String> topic, Map<String, String> broker) {
-        return topic.getOrDefault(setting.getName(), broker.getOrDefault(setting.getName(), setting.getDefaultValue()));
+        return topic.getOrDefault(setting.getName(), setting.getValueOrDefault(broker));
     }
 
     private static Map<String, String> normalizeValues(Map<String, String> values) {

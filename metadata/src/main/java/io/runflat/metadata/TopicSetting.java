@@ -9,6 +9,7 @@ import static io.runflat.metadata.SettingValidator.requireReplicaList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -293,12 +294,26 @@ public enum TopicSetting {
         return validator.parseValue(settingName, type == Type.BOOLEAN ? text.toLowerCase(Locale.ROOT) : text);
     }
 
-    /** Returns whether nodes below cluster version 2 refuse this setting with {@code value}, because it concerns compaction. */
-    public boolean needsCompaction(String value) {
-        return switch (this) {
-            case CLEANUP_POLICY -> value.contains("compact");
-            case DELETE_RETENTION_MS, MAX_COMPACTION_LAG_MS, MIN_CLEANABLE_DIRTY_RATIO, MIN_COMPACTION_LAG_MS -> true;
-            default -> false;
-        };
+    public String getValueOrDefault(Map<String, String> valuesByName) {
+        return valuesByName.getOrDefault(settingName, defaultValue);
+    }
+
+    /** Returns whether every release that supports {@code clusterVersion} accepts this setting with {@code value}. */
+    public boolean isSupported(String value, int clusterVersion) {
+        return clusterVersion >= ClusterVersion.SLOTS
+                || switch (this) {
+                    case CLEANUP_POLICY, COMPRESSION_TYPE -> value.equals(defaultValue);
+                    case FOLLOWER_THROTTLED_REPLICAS,
+                            LEADER_THROTTLED_REPLICAS,
+                            MAX_MESSAGE_BYTES,
+                            MESSAGE_TIMESTAMP_TYPE,
+                            MIN_INSYNC_REPLICAS,
+                            RETENTION_BYTES,
+                            RETENTION_MS,
+                            SEGMENT_BYTES,
+                            SEGMENT_MS,
+                            UNCLEAN_LEADER_ELECTION_ENABLE -> true;
+                    default -> false;
+                };
     }
 }

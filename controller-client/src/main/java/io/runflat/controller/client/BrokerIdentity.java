@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param listeners advertised endpoints by listener name
  * @param internalEndpoint where peers and controllers reach the broker's transport
  * @param heapBytes the maximum heap, which limits the broker's replicas
+ * @param topicDefaults the defaults of topic settings that the broker's file sets
  */
 public record BrokerIdentity(
         int brokerId,
@@ -18,8 +19,9 @@ public record BrokerIdentity(
         Map<String, Endpoint> listeners,
         Endpoint internalEndpoint,
         int shardCount,
-        @Nullable Long heapBytes) {
-    /** For a broker that does not report its heap. */
+        @Nullable Long heapBytes,
+        @Nullable Map<String, String> topicDefaults) {
+    /** For a broker that reports neither its heap nor its topic defaults. */
     public BrokerIdentity(
             int brokerId,
             String clusterId,
@@ -27,6 +29,18 @@ public record BrokerIdentity(
             Map<String, Endpoint> listeners,
             Endpoint internalEndpoint,
             int shardCount) {
-        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null);
+        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null, null);
+    }
+
+    /** For a broker that does not report its topic defaults. */
+    public BrokerIdentity(
+            int brokerId,
+            String clusterId,
+            @Nullable String rack,
+            Map<String, Endpoint> listeners,
+            Endpoint internalEndpoint,
+            int shardCount,
+            @Nullable Long heapBytes) {
+        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, heapBytes, null);
     }
 }

@@ -74,7 +74,8 @@ final class BrokerRegistrar {
                 identity.internalEndpoint(),
                 identity.shardCount(),
                 directories.getStatuses(),
-                identity.heapBytes());
+                identity.heapBytes(),
+                identity.topicDefaults());
         channel.send(request, REQUEST_TIMEOUT_MS, loop, this::handleResponse);
     }
 

@@ -23,11 +23,12 @@ public record RegisterBrokerRequest(
         Endpoint internalEndpoint,
         int shardCount,
         List<DirectoryStatus> directories,
-        @Nullable Long heapBytes)
+        @Nullable Long heapBytes,
+        @Nullable Map<String, String> topicDefaults)
         implements ControllerRequest<RegisterBrokerRequest.Response> {
     public static final long NO_EPOCH = -1;
 
-    /** The request of a release that does not report its heap. */
+    /** The request of a release that reports neither its heap nor its topic defaults. */
     public RegisterBrokerRequest(
             int brokerId,
             long incarnationId,
@@ -46,6 +47,7 @@ public record RegisterBrokerRequest(
                 internalEndpoint,
                 shardCount,
                 directories,
+                null,
                 null);
     }
 

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Changes the settings of existing topics. */
 public final class TopicConfigControl {
@@ -36,13 +37,30 @@ public final class TopicConfigControl {
 
     private final MetadataWriter writer;
     private final PartitionControl partitions;
+    private @Nullable BrokerDefaults appliedDefaults;
 
     public TopicConfigControl(MetadataWriter writer, PartitionControl partitions) {
         this.writer = writer;
         this.partitions = partitions;
     }
 
+    /** Makes every topic follow the retention defaults of the registered brokers, if those have changed. */
+    public void applyBrokerDefaults() {
+        BrokerDefaults defaults = BrokerDefaults.collectDefaults(writer.getState());
+        if (defaults.equals(appliedDefaults)) {
+            return;
+        }
+        appliedDefaults = defaults;
+        for (TopicState topic : writer.getState().getTopics()) {
+            TopicConfig config = defaults.raiseRetention(topic.getConfig());
+            if (!config.equals(topic.getConfig())) {
+                writeConfig(topic, config);
+            }
+        }
+    }
+
     public Outcome.Response alterConfigs(AlterTopicConfigsRequest request, ClusterCapacity capacity) {
+        BrokerDefaults defaults = BrokerDefaults.collectDefaults(writer.getState());
         Set<TopicId> changedIds = new HashSet<>();
         return RefusalException.collectOutcomes(request.topics(), alteration -> {
             TopicState topic = EpochChecks.requireTopic(writer.getState(), alteration.topicId());
@@ -51,8 +69,14 @@ public final class TopicConfigControl {
                         ControllerError.INVALID_REQUEST, "Topic " + topic.getName() + " is changed twice");
             }
             TopicConfig current = topic.getConfig();
-            TopicConfig config = computeConfig(current, alteration);
-            TopicValidation.checkCompaction(writer.getState(), topic.getName(), config);
+            TopicConfig requested = computeConfig(current, alteration, defaults);
+            TopicValidation.checkCompaction(topic.getName(), requested);
+            requested.overrides().forEach((name, value) -> {
+                if (!value.equals(current.overrides().get(name))) {
+                    TopicValidation.checkClusterVersion(writer.getState(), name, value);
+                }
+            });
+            TopicConfig config = defaults.raiseRetention(requested);
             if (config.retentionMs() != current.retentionMs() || config.retentionBytes() != current.retentionBytes()) {
                 TopicValidation.checkNotInternal(topic, "change the retention of");
             }
@@ -68,7 +92,9 @@ public final class TopicConfigControl {
         });
     }
 
-    private static TopicConfig computeConfig(TopicConfig current, AlterTopicConfigsRequest.Topic alteration) {
+    private static TopicConfig computeConfig(
+            TopicConfig current, AlterTopicConfigsRequest.Topic alteration, BrokerDefaults defaults) {
+        Map<String, String> creationDefaults = new TreeMap<>(current.getCreationDefaults());
         Map<String, String> overrides = new TreeMap<>(alteration.replaceAll() ? Map.of() : current.overrides());
         Set<String> changedNames = new HashSet<>();
         for (Change change : alteration.changes()) {
@@ -77,6 +103,7 @@ public final class TopicConfigControl {
                 throw new RefusalException(ControllerError.INVALID_REQUEST, change.name() + " is changed twice");
             } else if (change.operation() == Operation.DELETE) {
                 overrides.remove(change.name());
+                restoreDefault(creationDefaults, change.name(), defaults);
             } else if (value == null) {
                 throw new RefusalException(
                         INVALID_CONFIG, change.operation() + " of " + change.name() + " has no value");
@@ -85,7 +112,17 @@ public final class TopicConfigControl {
                         change.name(), change.operation() == Operation.SET ? value : editList(current, change, value));
             }
         }
-        return TopicValidation.parseConfig(overrides, current.brokerDefaults());
+        return TopicValidation.parseConfig(overrides, creationDefaults);
+    }
+
+    /** DescribeConfigs shows an outdated creation default as a setting of the topic, so a deletion removes it too. */
+    private static void restoreDefault(
+            Map<String, String> creationDefaults, String settingName, BrokerDefaults defaults) {
+        TopicSetting setting = TopicSetting.findByName(settingName);
+        String value = setting == null ? null : defaults.findCommonValue(setting);
+        if (setting != null && value != null && !value.equals(setting.getValueOrDefault(creationDefaults))) {
+            creationDefaults.put(settingName, value);
+        }
     }
 
     private static String editList(TopicConfig current, Change change, String value) {

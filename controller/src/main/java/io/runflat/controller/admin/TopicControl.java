@@ -27,6 +27,7 @@ import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,9 +87,16 @@ public final class TopicControl {
         }
         TopicValidation.checkNewTopic(state, topic.name());
         tombstones.checkNameIsReleased(topic.name());
-        TopicConfig config =
-                TopicValidation.parseConfig(topic.settings(), request.defaults().settings());
-        TopicValidation.checkCompaction(state, topic.name(), config);
+        TopicConfig requested = TopicValidation.parseConfig(
+                topic.settings(),
+                request.defaults()
+                        .omitUnsupportedSettings(state.getClusterVersion())
+                        .settings());
+        TopicValidation.checkCompaction(topic.name(), requested);
+        for (Map<String, String> values : List.of(requested.overrides(), requested.brokerDefaults())) {
+            values.forEach((name, value) -> TopicValidation.checkClusterVersion(state, name, value));
+        }
+        TopicConfig config = BrokerDefaults.collectDefaults(state).raiseRetention(requested);
         Layout layout = resolveLayout(topic, request.defaults());
         List<List<Integer>> assignments = placePartitions(
                 layout, List.of(), ClusterCapacity.estimateTopic(topic.name(), config), placer, capacity);

@@ -246,7 +246,11 @@ public final class BrokerControl {
                 shuttingDown,
                 impairment);
         writer.writeRecord(new MetadataRecord.Broker(
-                changed, registration.incarnationId(), registration.retiredDirectories(), registration.heapBytes()));
+                changed,
+                registration.incarnationId(),
+                registration.retiredDirectories(),
+                registration.heapBytes(),
+                registration.topicDefaults()));
     }
 
     /** A deletion is answered without the fenced brokers, so they must apply it before clients are sent to them again. */

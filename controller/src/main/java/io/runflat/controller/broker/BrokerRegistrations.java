@@ -170,6 +170,7 @@ public final class BrokerRegistrations {
                 broker,
                 request.incarnationId(),
                 retired.values().stream().limit(MAX_RETIRED_DIRECTORIES).toList(),
-                request.heapBytes());
+                request.heapBytes(),
+                request.topicDefaults());
     }
 }

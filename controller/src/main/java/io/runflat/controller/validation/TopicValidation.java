@@ -8,7 +8,6 @@ import io.runflat.controller.placement.ReplicaPlacer;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
@@ -57,7 +56,7 @@ public final class TopicValidation {
         }
     }
 
-    public static void checkCompaction(MetadataState state, String topicName, TopicConfig config) {
+    public static void checkCompaction(String topicName, TopicConfig config) {
         if (config.isCompacted() && topicName.equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
             throw new RefusalException(
                     ControllerError.INVALID_CONFIG,
@@ -70,14 +69,11 @@ public final class TopicValidation {
                     "min.compaction.lag.ms=" + policy.minLagMs() + " exceeds max.compaction.lag.ms="
                             + policy.maxLagMs());
         }
-        if (state.getClusterVersion() < ClusterVersion.SLOTS) {
-            config.overrides().forEach(TopicValidation::refuseCompaction);
-            config.brokerDefaults().forEach(TopicValidation::refuseCompaction);
-        }
     }
 
-    private static void refuseCompaction(String settingName, String value) {
-        if (TopicSetting.getByName(settingName).needsCompaction(value)) {
+    /** A controller of an earlier release would refuse every change of a topic that has a setting which it does not know. */
+    public static void checkClusterVersion(MetadataState state, String settingName, String value) {
+        if (!TopicSetting.getByName(settingName).isSupported(value, state.getClusterVersion())) {
             throw new RefusalException(
                     ControllerError.INVALID_CONFIG,
                     settingName + "=" + value + " requires cluster version 2; upgrade all nodes first");

@@ -154,17 +154,22 @@ public final class DescribeConfigsApi implements ApiFamily {
         }
     }
 
-    private static DescribeConfigsResourceResult describeTopicSetting(TopicConfig topic, TopicSetting setting) {
+    /** A value that is not this broker's default is the topic's own, even if the topic got it as a default. */
+    private DescribeConfigsResourceResult describeTopicSetting(TopicConfig topic, TopicSetting setting) {
         String name = setting.getName();
         String brokerName = setting.getBrokerSettingName();
         List<DescribeConfigsSynonym> synonyms = new ArrayList<>();
-        addSynonym(synonyms, name, topic.overrides().get(name), TopicConfig.Source.TOPIC);
-        addSynonym(synonyms, brokerName, topic.brokerDefaults().get(name), TopicConfig.Source.BROKER);
+        Map<String, String> brokerDefaults = config.topicDefaults().settings();
+        String value = topic.getValue(setting);
+        if (topic.overrides().containsKey(name) || !value.equals(setting.getValueOrDefault(brokerDefaults))) {
+            addSynonym(synonyms, name, value, TopicConfig.Source.TOPIC);
+        }
+        addSynonym(synonyms, brokerName, brokerDefaults.get(name), TopicConfig.Source.BROKER);
         addSynonym(synonyms, brokerName, setting.getDefaultValue(), TopicConfig.Source.DEFAULT);
         return new DescribeConfigsResourceResult()
                 .setName(name)
-                .setValue(topic.getValue(setting))
-                .setConfigSource(convertSource(topic.getSource(setting)))
+                .setValue(value)
+                .setConfigSource(synonyms.getFirst().source())
                 .setConfigType(ConfigType.valueOf(setting.getType().name()).id())
                 .setDocumentation(setting.getDocumentation())
                 .setSynonyms(synonyms);

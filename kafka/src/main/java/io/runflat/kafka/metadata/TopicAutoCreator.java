@@ -34,7 +34,8 @@ final class TopicAutoCreator {
     }
 
     /** Passes to {@code callback}, within {@link #MAX_WAIT_MS}, the error of each topic that was refused. */
-    void createTopics(List<String> names, RequestContext context, Consumer<Map<String, Errors>> callback) {
+    void createTopics(
+            List<String> names, int clusterVersion, RequestContext context, Consumer<Map<String, Errors>> callback) {
         EventLoop loop = context.getLoop();
         List<CreateTopicsRequest.Topic> topics = new ArrayList<>();
         for (String name : names) {
@@ -54,7 +55,8 @@ final class TopicAutoCreator {
             }
         };
         loop.scheduleMs(MAX_WAIT_MS, () -> answerOnce.accept(Map.of()));
-        CreateTopicsRequest request = new CreateTopicsRequest(topics, defaults, false);
+        CreateTopicsRequest request =
+                new CreateTopicsRequest(topics, defaults.omitUnsupportedSettings(clusterVersion), false);
         controller.forward(request, context.getOrigin(), CREATION_TIMEOUT_MS, loop, response -> {
             Map<String, Errors> refusals = new HashMap<>();
             for (int i = 0; i < topics.size(); i++) {

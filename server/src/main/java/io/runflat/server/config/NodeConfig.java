@@ -126,7 +126,8 @@ public final class NodeConfig {
                 listeners.advertised(),
                 listeners.getInternalEndpoint(),
                 values.getValue(Settings.SHARD_COUNT),
-                Runtime.getRuntime().maxMemory());
+                Runtime.getRuntime().maxMemory(),
+                createTopicDefaults().settings());
         return new BrokerNodeConfig(
                 identity,
                 voters,

@@ -1,0 +1,80 @@
+package io.runflat.controller.admin;
+
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicSetting;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topic defaults of the registered brokers. A topic keeps the defaults of its creation, except that it retains its
+ * records for at least as long as any of these brokers says.
+ *
+ * @param settingsOfBrokers the distinct values of {@code TopicDefaults.settings}, without brokers of earlier releases
+ */
+record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, int clusterVersion) {
+    private static final List<TopicSetting> RETENTION_SETTINGS = List.of(
+            TopicSetting.RETENTION_MS,
+            TopicSetting.RETENTION_BYTES,
+            TopicSetting.DELETE_RETENTION_MS,
+            TopicSetting.MIN_COMPACTION_LAG_MS);
+
+    /** Unsigned, because -1 means no limit. */
+    private static final Comparator<String> RETENTION_ORDER =
+            Comparator.comparing(Long::valueOf, Long::compareUnsigned);
+
+    static BrokerDefaults collectDefaults(MetadataState state) {
+        return new BrokerDefaults(
+                state.getBrokers().stream()
+                        .map(broker -> state.getRegistration(broker.id()).topicDefaults())
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .map(BrokerDefaults::selectValidSettings)
+                        .collect(Collectors.toSet()),
+                state.getClusterVersion());
+    }
+
+    /** A broker of a later release may have settings and values that this one does not know. */
+    private static Map<String, String> selectValidSettings(Map<String, String> settings) {
+        Map<String, String> valid = new TreeMap<>();
+        settings.forEach((name, value) -> {
+            try {
+                valid.put(name, TopicSetting.getByName(name).normalizeValue(value));
+            } catch (IllegalArgumentException _) {
+                // The setting counts as absent.
+            }
+        });
+        return valid;
+    }
+
+    /** Returns {@code config} with its creation defaults, each raised to the longest retention of any broker. */
+    TopicConfig raiseRetention(TopicConfig config) {
+        Map<String, String> raised = new TreeMap<>(config.getCreationDefaults());
+        for (TopicSetting setting : RETENTION_SETTINGS) {
+            for (Map<String, String> settings : settingsOfBrokers) {
+                String value = setting.getValueOrDefault(settings);
+                if (setting.isSupported(value, clusterVersion)
+                        && RETENTION_ORDER.compare(value, setting.getValueOrDefault(raised)) > 0) {
+                    raised.put(setting.getName(), value);
+                }
+            }
+        }
+        return config.replaceBrokerDefaults(raised);
+    }
+
+    /** Returns the default of {@code setting}, or null unless the brokers agree on it and the cluster supports it. */
+    @Nullable
+    String findCommonValue(TopicSetting setting) {
+        List<String> values = settingsOfBrokers.stream()
+                .map(setting::getValueOrDefault)
+                .distinct()
+                .toList();
+        return values.size() == 1 && setting.isSupported(values.getFirst(), clusterVersion) ? values.getFirst() : null;
+    }
+}
