@@ -6,9 +6,11 @@ import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.log.VersionStamp;
 import io.runflat.controller.protocol.ClientMessage;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.controller.protocol.ControllerStatus.HistoryRefusal;
 import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.controller.service.HeartbeatService;
 import io.runflat.controller.service.MetadataFeed;
@@ -42,12 +44,17 @@ public final class Controller {
     private final HeartbeatService heartbeats;
     private final RequestService requests;
 
+    private final BrokerHistories brokerHistories;
     private @Nullable ActiveController active;
+
+    /** Present while this controller leads the log. */
+    private @Nullable MetadataWriter writer;
+
     private long term;
     private long lastLedTerm = -1;
+    private int branchId;
     private boolean outdated;
     private boolean closed;
-    private long highestBrokerVersion;
     private volatile ControllerStatus status;
 
     /** {@code onFatalError} gets a message for the operator, on {@code loop}, after the controller has closed itself. */
@@ -64,8 +71,8 @@ public final class Controller {
         this.log = log;
         this.random = random;
         this.onFatalError = onFatalError;
-        this.status = new ControllerStatus(
-                ControllerStatus.Role.STANDBY, 0, config.clusterId(), 0, 0, null, null, config.voters());
+        this.brokerHistories = new BrokerHistories(loop.getClock());
+        this.status = createStatus(ControllerStatus.Role.STANDBY);
         this.heartbeats = new HeartbeatService(this::answerHeartbeat, this::handleHeartbeatDisconnect);
         this.requests = new RequestService(loop, feed, this::handleRequest);
     }
@@ -95,7 +102,7 @@ public final class Controller {
     private void closeNow() {
         if (!closed) {
             closed = true;
-            stopActiveController();
+            endLeadership();
             updateStatus();
             heartbeats.close();
             requests.close();
@@ -110,20 +117,48 @@ public final class Controller {
     }
 
     private ControllerStatus handleHeartbeat(Heartbeat heartbeat) {
-        long formationId = committed.getState().getFormationId();
-        boolean isEmpty = formationId == MetadataState.NO_FORMATION_ID;
+        reportBrokerToLog(heartbeat);
+        if (!isOfThisFormation(heartbeat)) {
+            return status;
+        }
+        brokerHistories.addHeartbeat(heartbeat);
+        // An active leader has already compared the other brokers.
+        if (active == null || findHistoryRefusal(heartbeat) != null) {
+            updateActiveController();
+        }
+        HistoryRefusal refusal = findHistoryRefusal(heartbeat);
+        if (refusal == null && active != null && heartbeat.broker() != null) {
+            active.handleHeartbeat(heartbeat.broker());
+            return grantLease(heartbeat);
+        }
+        return status.addHistoryRefusal(refusal);
+    }
+
+    private void reportBrokerToLog(Heartbeat heartbeat) {
         Heartbeat.BrokerStatus broker = heartbeat.broker();
-        if (broker != null && (isEmpty || heartbeat.formationId() == formationId)) {
-            log.addBrokerPosition(broker.brokerId(), broker.position());
+        if (broker != null) {
+            log.addBrokerReport(new MetadataLog.BrokerReport(
+                    broker.brokerId(), heartbeat.formationId(), heartbeat.knownVersion(), broker.position()));
+        } else if (heartbeat.history() != null) {
+            log.addBrokerReport(new MetadataLog.BrokerReport(
+                    heartbeat.history().brokerId(), heartbeat.formationId(), heartbeat.knownVersion(), Position.NONE));
         }
-        if (!isEmpty && heartbeat.formationId() == formationId) {
-            recordBrokerVersion(heartbeat.knownVersion());
-            if (active != null && broker != null) {
-                active.handleHeartbeat(broker);
-                return grantLease(heartbeat);
-            }
+    }
+
+    private boolean isOfThisFormation(Heartbeat heartbeat) {
+        return heartbeat.formationId() != MetadataState.NO_FORMATION_ID
+                && heartbeat.formationId() == committed.getState().getFormationId();
+    }
+
+    private @Nullable HistoryRefusal findHistoryRefusal(Heartbeat heartbeat) {
+        if (writer == null || !isOfThisFormation(heartbeat)) {
+            return null;
         }
-        return status;
+        long acceptedLossVersion = committed.getHistory().acceptedLossVersion();
+        if (heartbeat.broker() != null && acceptedLossVersion > 0 && heartbeat.knownVersion() <= acceptedLossVersion) {
+            return HistoryRefusal.RESTART_REQUIRED;
+        }
+        return BrokerHistories.hasMissingEntries(heartbeat, writer) ? HistoryRefusal.MISSING_ENTRIES : null;
     }
 
     /** The lease ends a third before the session, which covers clock drift and the granularity of the session timer. */
@@ -153,31 +188,60 @@ public final class Controller {
         }
     }
 
-    /** A leader that is behind a broker must decide nothing: its versions would repeat ones with other contents. */
-    private void recordBrokerVersion(long version) {
-        highestBrokerVersion = Math.max(highestBrokerVersion, version);
-        if (active != null && highestBrokerVersion > active.getAppendedVersion()) {
-            CodeProbes.recordHit("controller.outdated_leader");
-            LOG.warn(
-                    "Controller {} stops deciding in term {}: a broker has metadata version {}, this controller has {}. If no other controller takes over, the quorum has lost entries; see docs/controller-quorum.md",
-                    config.nodeId(),
-                    term,
-                    highestBrokerVersion,
-                    active.getAppendedVersion());
-            stopActiveController();
-            outdated = true;
-            updateStatus();
+    private void startLeadership() {
+        lastLedTerm = term;
+        branchId = random.nextInt(1, VersionStamp.MAX_BRANCH_ID + 1);
+        LOG.info("Controller {} leads term {} at metadata version {}", config.nodeId(), term, committed.getVersion());
+        writer = createWriter();
+        if (brokerHistories.findStopReason(writer) == null) {
+            startActiveController(writer);
+        } else {
+            updateActiveController();
         }
     }
 
-    private void startActiveController() {
-        lastLedTerm = term;
-        LOG.info("Controller {} leads term {} at metadata version {}", config.nodeId(), term, committed.getVersion());
-        active = new ActiveController(config, loop, transport, random, new MetadataWriter(term, committed, log, loop));
-        recordBrokerVersion(highestBrokerVersion);
-        if (active != null) {
-            active.start();
+    private void endLeadership() {
+        stopActiveController();
+        writer = null;
+        outdated = false;
+    }
+
+    /**
+     * Stops or resumes the decisions of a leader, as {@link BrokerHistories#findStopReason} requires. A new writer starts
+     * from the committed state, so it waits until the entries of its predecessor have committed.
+     */
+    private void updateActiveController() {
+        if (writer == null || (active == null && committed.getVersion() < writer.getAppendedVersion())) {
+            return;
         }
+        if (writer.isClosed()) {
+            writer = createWriter();
+        }
+        String stopReason = brokerHistories.findStopReason(writer);
+        if (stopReason == null && active == null) {
+            LOG.info("Controller {} resumes deciding in term {}", config.nodeId(), term);
+            startActiveController(writer);
+        } else if (stopReason != null && !outdated) {
+            CodeProbes.recordHit("controller.outdated_leader");
+            LOG.warn(
+                    "Controller {} stops deciding in term {}: {} with entries that this controller lacks at version {}. If no other controller takes over, the quorum has lost entries; see docs/controller-quorum.md",
+                    config.nodeId(),
+                    term,
+                    stopReason,
+                    writer.getAppendedVersion());
+            stopActiveController();
+        }
+        outdated = stopReason != null;
+        updateStatus();
+    }
+
+    private MetadataWriter createWriter() {
+        return new MetadataWriter(term, branchId, committed, log, loop);
+    }
+
+    private void startActiveController(MetadataWriter newWriter) {
+        active = new ActiveController(config, loop, transport, random, newWriter);
+        active.start();
     }
 
     private void stopActiveController() {
@@ -197,11 +261,32 @@ public final class Controller {
             role = ControllerStatus.Role.OUTDATED;
         }
         boolean roleChanged = role != status.role();
-        status = new ControllerStatus(
-                role, term, config.clusterId(), formationId, committed.getVersion(), null, null, config.voters());
+        status = createStatus(role);
         if (roleChanged) {
-            heartbeats.broadcastStatus(status);
+            heartbeats.broadcastStatus(heartbeat -> status.addHistoryRefusal(findHistoryRefusal(heartbeat)));
         }
+    }
+
+    private ControllerStatus createStatus(ControllerStatus.Role role) {
+        return new ControllerStatus(
+                role,
+                term,
+                config.clusterId(),
+                committed.getState().getFormationId(),
+                committed.getVersion(),
+                /* lease= */ null,
+                /* clockReading= */ null,
+                config.voters(),
+                config.nodeId(),
+                /* historyRefusal= */ null);
+    }
+
+    /** A leader has every entry of the earlier terms, even before it has written one. */
+    private void publishSummary() {
+        Position position = committed.getPosition();
+        Position endPosition = writer == null ? position : new Position(term, position.index());
+        log.publishSummary(
+                committed.createSummary(endPosition, committed.getVersion(), Math.max(term, position.term())));
     }
 
     private void publishCommit() {
@@ -214,9 +299,12 @@ public final class Controller {
             return;
         }
         updateStatus();
+        publishSummary();
         requests.scheduleFeedFlush();
         if (active != null) {
             active.handleCommit();
+        } else {
+            updateActiveController();
         }
     }
 
@@ -224,12 +312,15 @@ public final class Controller {
         @Override
         public void onCommit(Position position, byte[] entry) {
             if (position.term() != lastLedTerm) {
-                stopActiveController();
+                endLeadership();
             }
-            if (committed.applyEntry(position, entry)) {
+            long acceptedLossVersion = committed.getHistory().acceptedLossVersion();
+            if (!committed.applyEntry(position, entry)) {
+                CodeProbes.recordHit("controller.stale_entry_skipped");
+            } else if (committed.getHistory().acceptedLossVersion() == acceptedLossVersion) {
                 feed.addEntry(entry);
             } else {
-                CodeProbes.recordHit("controller.stale_entry_skipped");
+                feed.clearEntries();
             }
             if (!closed) {
                 publishCommit();
@@ -238,7 +329,7 @@ public final class Controller {
 
         @Override
         public void onSnapshot(Position position, byte[] snapshot) {
-            stopActiveController();
+            endLeadership();
             committed.loadSnapshot(position, snapshot);
             feed.clearEntries();
             if (!closed) {
@@ -257,11 +348,11 @@ public final class Controller {
             if (closed || (isLeader && newTerm == lastLedTerm)) {
                 return;
             }
-            stopActiveController();
-            outdated = false;
+            endLeadership();
             term = newTerm;
             if (isLeader) {
-                startActiveController();
+                startLeadership();
+                publishSummary();
             }
             updateStatus();
         }

@@ -6,7 +6,6 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
 import io.runflat.common.LogPosition;
-import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.controller.log.MetadataLog;
@@ -120,9 +119,6 @@ class ControllerFuzzTest extends FuzzTest {
         TestCluster cluster = new Fixture().cluster;
         RawPeer peer = new RawPeer(cluster.scheduler, cluster.network, PEER_ENDPOINT);
         for (FuzzMessage message : FuzzMessage.decodeInput(input)) {
-            if (claimsNewerMetadata(message, cluster.getImage().version())) {
-                continue;
-            }
             peer.connectIfClosed(TestCluster.VOTERS.get(TestCluster.FIRST_CONTROLLER), message.selectFrom(SERVICES));
             peer.sendMessage(message.selectFrom(SERVICES), message.payload());
             cluster.scheduler.runForMs(60);
@@ -132,15 +128,5 @@ class ControllerFuzzTest extends FuzzTest {
                 new AllocateProducerIdsRequest(1, cluster.getBroker(1).getEpoch());
         assertThat(cluster.send(request).error()).isEqualTo(ControllerError.NONE);
         assertThat(cluster.controllerErrors).isEmpty();
-    }
-
-    /** Such a heartbeat is evidence that the controllers were restored from old disks, so they must stop serving. */
-    private static boolean claimsNewerMetadata(FuzzMessage message, long version) {
-        try {
-            return message.selectFrom(SERVICES).equals(ControllerServices.HEARTBEATS)
-                    && Heartbeat.CODEC.decode(message.payload()).knownVersion() > version;
-        } catch (MalformedDataException _) {
-            return false;
-        }
     }
 }

@@ -7,6 +7,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.controller.client.BrokerIdentity;
 import io.runflat.controller.client.BrokerLifecycle;
 import io.runflat.controller.client.MetadataListener;
+import io.runflat.controller.log.VersionStamp;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.testkit.SimulatedProcess;
 import java.util.ArrayList;
@@ -69,7 +70,8 @@ final class TestBroker {
     private void checkListenerContract(ClusterImage image) {
         assertThat(image.version()).isGreaterThan(lastVersion);
         if (directory.health != DirectoryHealth.FAILED) {
-            assertThat(directory.metadataVersion).isEqualTo(image.version());
+            assertThat(VersionStamp.fromStoredValue(directory.metadataVersion).version())
+                    .isEqualTo(image.version());
         }
         assertThat(image.brokers().get(brokerId).epoch()).isEqualTo(getEpoch());
         assertThat(directory.started).isTrue();

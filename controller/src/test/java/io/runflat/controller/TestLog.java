@@ -68,6 +68,7 @@ final class TestLog {
 
     final class Member implements MetadataLog {
         final Map<Integer, Position> witnesses = new TreeMap<>();
+        final Map<Integer, BrokerReport> reports = new TreeMap<>();
         private final EventLoop loop;
         private Listener listener;
         private int deliveredCount;
@@ -120,8 +121,9 @@ final class TestLog {
         }
 
         @Override
-        public void addBrokerPosition(int brokerId, Position position) {
-            witnesses.put(brokerId, position);
+        public void addBrokerReport(BrokerReport report) {
+            witnesses.put(report.brokerId(), report.position());
+            reports.put(report.brokerId(), report);
         }
 
         @Override

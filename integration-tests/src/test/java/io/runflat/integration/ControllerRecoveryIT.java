@@ -48,6 +48,74 @@ class ControllerRecoveryIT {
     }
 
     @Test
+    void realDisksReturnOneAtATimeToControllersOfAnotherFormation() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 3))) {
+            List<Integer> controllerIds = cluster.getControllerIds();
+            CheckedTopic topic = new CheckedTopic(cluster, "retained");
+            topic.appendValues(100, 0);
+            cluster.killAllNodes();
+            controllerIds.forEach(cluster::saveDisk);
+            controllerIds.forEach(cluster::wipeDisk);
+            // Each start raises the term of the other formation.
+            for (int count = 0; count < 3; count++) {
+                cluster.killNodes(controllerIds);
+                cluster.startNodes(controllerIds);
+            }
+
+            for (int controllerId : controllerIds) {
+                cluster.killNode(controllerId);
+                cluster.restoreDisk(controllerId);
+                cluster.launchNode(controllerId);
+                if (controllerId != controllerIds.getLast()) {
+                    waitForLogMessage(cluster, controllerId, "the logs have different histories");
+                }
+            }
+
+            cluster.startNode(BROKER_ID);
+            topic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    @Test
+    void newerDiskIsNotOverwrittenByControllersThatContinuedFromOldDisks() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 3))) {
+            List<Integer> controllerIds = cluster.getControllerIds();
+            cluster.killNodes(controllerIds);
+            controllerIds.forEach(cluster::saveDisk);
+            cluster.startNodes(controllerIds);
+            CheckedTopic topic = new CheckedTopic(cluster, "newer");
+            topic.appendValues(100, 0);
+            new CheckedTopic(cluster, "last");
+            new OperatorCommands(directory, cluster).waitUntilHealthy();
+            cluster.killAllNodes();
+            Path dataDirectory = cluster.getNode(1001).getDataDirectory();
+            LocalFiles.copyTree(dataDirectory, directory.resolve("newer"));
+            controllerIds.forEach(cluster::restoreDisk);
+            for (int count = 0; count < 3; count++) {
+                cluster.killNodes(controllerIds);
+                cluster.startNodes(controllerIds);
+            }
+
+            cluster.killNode(1001);
+            LocalFiles.copyTree(directory.resolve("newer"), dataDirectory);
+            cluster.launchNode(1001);
+            waitForLogMessage(cluster, 1001, "the logs have different histories");
+
+            cluster.killNodes(List.of(1002, 1003));
+            List.of(1002, 1003).forEach(cluster::wipeDisk);
+            cluster.startAllNodes();
+            topic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    private static void waitForLogMessage(LocalCluster cluster, int nodeId, String text) {
+        assertThat(Waits.waitUntil(
+                        JavaClients.TIMEOUT, () -> cluster.readLog(nodeId).contains(text)))
+                .as("node %s logs: %s", nodeId, text)
+                .isTrue();
+    }
+
+    @Test
     void wipingAllControllersDeletesNoBrokerData() throws Exception {
         try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 1, 3))) {
             List<Integer> controllerIds = cluster.getControllerIds();

@@ -40,6 +40,10 @@ public record BrokerOverrides(SortedMap<Integer, Map<String, String>> valuesByBr
         return Boolean.parseBoolean(findValue(CLUSTER_DEFAULT, BrokerSetting.OFFSETS_SKIP_LOST_RANGES));
     }
 
+    public boolean retainsUnassignedLogs(int brokerId) {
+        return Boolean.parseBoolean(findValue(brokerId, BrokerSetting.RETAIN_UNASSIGNED_LOGS));
+    }
+
     public int getSlowBrokerMinDelayMs(int brokerId) {
         String value = findValue(brokerId, BrokerSetting.SLOW_BROKER_MIN_DELAY_MS);
         return value == null ? DEFAULT_SLOW_BROKER_MIN_DELAY_MS : Integer.parseInt(value);

@@ -23,6 +23,10 @@ public enum BrokerSetting {
             "offsets.skip.lost.ranges",
             TopicSetting.Type.BOOLEAN,
             "Lets coordinators skip entries of the offsets topic that no replica has, which may lose committed offsets."),
+    RETAIN_UNASSIGNED_LOGS(
+            "retain.unassigned.logs",
+            TopicSetting.Type.BOOLEAN,
+            "Keeps the logs that the metadata does not assign to the broker. An accepted loss of metadata sets it."),
     SLOW_BROKER_MIN_DELAY_MS(
             "slow.broker.min.delay.ms",
             TopicSetting.Type.LONG,
@@ -71,7 +75,8 @@ public enum BrokerSetting {
         SettingValidator validator = switch (this) {
             case CORDONED_LOG_DIRS ->
                 SettingValidator.requireChoice("single directories cannot be cordoned", ALL_DIRECTORIES);
-            case OFFSETS_SKIP_LOST_RANGES -> SettingValidator.requireChoice("not a boolean", "true", "false");
+            case OFFSETS_SKIP_LOST_RANGES, RETAIN_UNASSIGNED_LOGS ->
+                SettingValidator.requireChoice("not a boolean", "true", "false");
             case FOLLOWER_THROTTLED_RATE, LEADER_THROTTLED_RATE, REASSIGNMENT_THROTTLED_RATE ->
                 SettingValidator.requireRange(1, Long.MAX_VALUE);
             case SLOW_BROKER_MIN_DELAY_MS -> SettingValidator.requireRange(1, Integer.MAX_VALUE);

@@ -4,6 +4,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.log.VersionStamp;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.storage.DataDirectory;
 import java.util.Collections;
@@ -74,15 +75,15 @@ final class BrokerDirectories {
                 .orElse(null);
     }
 
-    long getMetadataVersion() {
+    List<VersionStamp> getStamps() {
         return directories.stream()
-                .mapToLong(DataDirectory::getMetadataVersion)
-                .max()
-                .orElse(0);
+                .map(directory -> VersionStamp.fromStoredValue(directory.getMetadataVersion()))
+                .distinct()
+                .toList();
     }
 
-    void recordMetadataVersion(long version) {
-        getUsableDirectories().forEach(directory -> directory.recordMetadataVersion(version));
+    void recordStamp(VersionStamp stamp) {
+        getUsableDirectories().forEach(directory -> directory.recordMetadataVersion(stamp.toStoredValue()));
     }
 
     void replaceIds(List<DirectoryId> directoryIds, Runnable onFinished) {

@@ -85,7 +85,8 @@ public final class BrokerLifecycle {
         this.onFatalError = onFatalError;
         this.clusterClock = new ClusterClock(loop.getClock(), controllers.size() == 1 ? 2 : 3);
         this.directories = new BrokerDirectories(dataDirectories, loop);
-        this.verifier = new ControllerVerifier(identity.clusterId(), directories, loop.getClock(), this::handleRefusal);
+        this.verifier = new ControllerVerifier(
+                identity.clusterId(), directories, metadata, loop.getClock(), this::handleRefusal);
         this.client = new ControllerClient(controllers, loop, transport, new Member());
         this.registrar = new BrokerRegistrar(
                 identity, loop, client, directories, metadata, random, this::handleRegistration, this::failBroker);
@@ -234,7 +235,8 @@ public final class BrokerLifecycle {
                     verifier.getFormationId(),
                     getKnownVersion(),
                     status,
-                    loop.getClock().getMonotonicNanos());
+                    loop.getClock().getMonotonicNanos(),
+                    new Heartbeat.BrokerHistory(identity.brokerId(), verifier.getStamps()));
         }
 
         @Override
@@ -247,6 +249,12 @@ public final class BrokerLifecycle {
 
         @Override
         public boolean acceptController(int nodeId, ControllerStatus status) {
+            if (status.historyRefusal() == ControllerStatus.HistoryRefusal.RESTART_REQUIRED) {
+                failBroker("Controller " + nodeId + " has accepted the loss of metadata that this broker may have"
+                        + " applied, at version " + metadata.getVersion()
+                        + ". Restart the broker. No data was deleted.");
+                return false;
+            }
             boolean accepted = verifier.acceptController(nodeId, status);
             if (accepted && status.lease() != null) {
                 publisher.offerLease(status.lease());
@@ -256,7 +264,7 @@ public final class BrokerLifecycle {
 
         @Override
         public long getKnownVersion() {
-            return Math.max(metadata.getVersion(), verifier.getStoredVersion());
+            return verifier.getKnownVersion();
         }
 
         /** No update both fences and unfences a broker, because the broker must apply the former first. */
@@ -301,7 +309,7 @@ public final class BrokerLifecycle {
             shutdown.handleTick(client.getActiveControllerId() != MetadataLog.NO_LEADER);
             if (!serving.isDone() && (startupMs += ControllerLink.TICK_MS) % WAITING_LOG_INTERVAL_MS == 0) {
                 LOG.warn(
-                        "Broker {} is still in phase {}; check that a majority of the controllers {} is running and reachable",
+                        "Broker {} is still in phase {}; check that a majority of the controllers {} is running and reachable. If it is, their logs state what they wait for",
                         identity.brokerId(),
                         phase,
                         controllers);

@@ -15,12 +15,15 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends heartbeats to every controller and selects the active one with the highest term. A new leader announces itself
  * on its existing connections, so a paused or partitioned predecessor delays nothing beyond the election.
  */
 final class ControllerLocator {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerLocator.class);
     private static final long HEARTBEAT_INTERVAL_MS = 200;
     private static final long MIN_HEARTBEAT_INTERVAL_MS = 20;
 
@@ -127,6 +130,7 @@ final class ControllerLocator {
         private Map<Integer, Endpoint> announcedEndpoints = Map.of();
 
         private int attemptCount;
+        private @Nullable Endpoint reportedWrongEndpoint;
         private final ControllerLink link;
 
         /** Present while this controller claims to be active and is acceptable. */
@@ -167,6 +171,18 @@ final class ControllerLocator {
         public void onMessage(ByteBuf message) {
             ControllerStatus status = ControllerStatus.CODEC.decode(message);
             announcedEndpoints = Objects.requireNonNullElse(status.voters(), Map.of());
+            if (status.nodeId() != null && status.nodeId() != nodeId) {
+                if (!endpoint.equals(reportedWrongEndpoint)) {
+                    reportedWrongEndpoint = endpoint;
+                    LOG.warn(
+                            "Controller {} answers at {}, the expected address of controller {}. Check controller.quorum.voters",
+                            status.nodeId(),
+                            endpoint,
+                            nodeId);
+                }
+                link.disconnect();
+                return;
+            }
             member.onControllerStatus(nodeId, status);
             boolean accepted =
                     status.role() != ControllerStatus.Role.STANDBY && member.acceptController(nodeId, status);

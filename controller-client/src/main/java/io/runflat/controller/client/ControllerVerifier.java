@@ -2,9 +2,13 @@ package io.runflat.controller.client;
 
 import io.runflat.common.Clock;
 import io.runflat.common.CodeProbes;
+import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.log.VersionStamp;
 import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.storage.DataDirectory;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a broker from following metadata that does not describe its data, since it would delete that data as strays. */
@@ -16,16 +20,26 @@ final class ControllerVerifier {
     private final BrokerDirectories directories;
     private final Clock clock;
     private final Consumer<String> onRefusal;
+    private final CommittedMetadata metadata;
+    private final List<VersionStamp> storedStamps;
     private final long storedVersion;
     private long formationId;
     private @Nullable Long nextReportMs;
 
-    ControllerVerifier(String clusterId, BrokerDirectories directories, Clock clock, Consumer<String> onRefusal) {
+    ControllerVerifier(
+            String clusterId,
+            BrokerDirectories directories,
+            CommittedMetadata metadata,
+            Clock clock,
+            Consumer<String> onRefusal) {
         this.clusterId = clusterId;
         this.directories = directories;
         this.clock = clock;
         this.onRefusal = onRefusal;
-        this.storedVersion = directories.getMetadataVersion();
+        this.metadata = metadata;
+        this.storedStamps = directories.getStamps();
+        this.storedVersion =
+                storedStamps.stream().mapToLong(VersionStamp::version).max().orElse(0);
         this.formationId = directories.getFormationId();
     }
 
@@ -34,14 +48,20 @@ final class ControllerVerifier {
         return formationId;
     }
 
-    /** The highest metadata version in a directory when this process started. */
-    long getStoredVersion() {
-        return storedVersion;
+    /** The highest metadata version that this process has received, or that a directory had when it started. */
+    long getKnownVersion() {
+        return Math.max(metadata.getVersion(), storedVersion);
+    }
+
+    /** The versions that a controller's history must contain. */
+    List<VersionStamp> getStamps() {
+        return Stream.concat(storedStamps.stream(), Stream.of(metadata.getStamp()))
+                .toList();
     }
 
     boolean acceptController(int nodeId, ControllerStatus status) {
         String mismatch = findMismatch(status);
-        if (mismatch == null && status.metadataVersion() >= storedVersion) {
+        if (mismatch == null && status.historyRefusal() == null && status.metadataVersion() >= storedVersion) {
             formationId = status.formationId();
             nextReportMs = null;
             return true;
@@ -56,7 +76,8 @@ final class ControllerVerifier {
             String reason = mismatch != null
                     ? mismatch
                     : "it has metadata version " + status.metadataVersion() + ", but log.dirs were written at version "
-                            + storedVersion + "; the controllers may have been restored from old disks";
+                            + getKnownVersion()
+                            + ", with entries that it lacks; the controllers may have been restored from old disks. See docs/controller-quorum.md";
             onRefusal.accept("Refusing controller " + nodeId + ": " + reason + ". No data was deleted.");
         }
         return false;

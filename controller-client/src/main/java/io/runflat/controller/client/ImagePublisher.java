@@ -49,7 +49,7 @@ final class ImagePublisher {
         }
         applying = true;
         ClusterImage image = metadata.createImage();
-        directories.recordMetadataVersion(image.version());
+        directories.recordStamp(metadata.getStamp());
         Runnable countDown = new Countdown(listeners.size() + 1, () -> {
             applying = false;
             appliedImage = image;

@@ -3,11 +3,14 @@ package io.runflat.controller.log;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded. */
 public final class CommittedMetadata {
@@ -21,17 +24,46 @@ public final class CommittedMetadata {
      */
     private record Header(int formatVersion) {}
 
-    /** The changes from {@code version - 1} to {@code version}, computed by the leader of {@code term}. */
-    private record Entry(int formatVersion, long term, long version, List<MetadataRecord> records) {}
+    /**
+     * The changes from {@code version - 1} to {@code version}, computed by the leader of {@code term}.
+     *
+     * @param origin present from cluster version 3
+     */
+    private record Entry(
+            int formatVersion,
+            long term,
+            long version,
+            List<MetadataRecord> records,
+            @Nullable Origin origin) {}
 
-    private record Snapshot(int formatVersion, long version, List<MetadataRecord> records) {}
+    /**
+     * Where an entry belongs in the {@link MetadataHistory}.
+     *
+     * @param committedVersion what the leader had committed when it computed the entry
+     * @param acceptedLossVersion if above the history's, the entry accepts that loss and raises the version above it
+     */
+    record Origin(int branchId, long committedVersion, long acceptedLossVersion) {}
+
+    /** @param history present from cluster version 3 */
+    private record Snapshot(
+            int formatVersion,
+            long version,
+            List<MetadataRecord> records,
+            @Nullable MetadataHistory history) {}
 
     private MetadataState state = new MetadataState();
     private long version;
+    private long provenCommittedVersion;
+    private MetadataHistory history = MetadataHistory.EMPTY;
     private Position position = Position.NONE;
 
     public static byte[] encodeEntry(int clusterVersion, long term, long version, List<MetadataRecord> records) {
-        return ENTRY_CODEC.encode(new Entry(clusterVersion, term, version, records));
+        return encodeEntry(clusterVersion, term, version, records, null);
+    }
+
+    static byte[] encodeEntry(
+            int clusterVersion, long term, long version, List<MetadataRecord> records, @Nullable Origin origin) {
+        return ENTRY_CODEC.encode(new Entry(clusterVersion, term, version, records, origin));
     }
 
     /**
@@ -46,18 +78,38 @@ public final class CommittedMetadata {
         entry.records().forEach(state::applyRecord);
         version = entry.version();
         position = entryPosition;
+        // No leader writes a second entry before the formation has committed.
+        provenCommittedVersion = Math.max(provenCommittedVersion, Math.min(1, version - 1));
+        if (entry.origin() != null) {
+            applyOrigin(entry.term(), entry.origin());
+        }
         return true;
+    }
+
+    private void applyOrigin(long term, Origin origin) {
+        provenCommittedVersion = Math.max(provenCommittedVersion, origin.committedVersion());
+        history = history.addEntry(term, new VersionStamp(version, origin.branchId()));
+        if (origin.acceptedLossVersion() > history.acceptedLossVersion()) {
+            history = new MetadataHistory(history.branches(), origin.acceptedLossVersion());
+            version = Math.max(version, origin.acceptedLossVersion() + 1);
+        }
     }
 
     public void loadSnapshot(Position snapshotPosition, byte[] bytes) {
         Snapshot snapshot = SNAPSHOT_CODEC.decode(requireKnownFormat(bytes));
         state = MetadataState.create(snapshot.records());
         version = snapshot.version();
+        provenCommittedVersion = version;
+        history = Objects.requireNonNullElse(snapshot.history(), MetadataHistory.EMPTY);
         position = snapshotPosition;
     }
 
     public byte[] createSnapshot() {
-        return SNAPSHOT_CODEC.encode(new Snapshot(state.getClusterVersion(), version, state.createRecords()));
+        return SNAPSHOT_CODEC.encode(new Snapshot(
+                state.getClusterVersion(),
+                version,
+                state.createRecords(),
+                history.branches().isEmpty() ? null : history));
     }
 
     public ClusterImage createImage() {
@@ -69,7 +121,37 @@ public final class CommittedMetadata {
         return state;
     }
 
-    /** The number of applied entries since the formation. */
+    /** Describes this state as a log up to {@code endPosition}; see {@link LogSummary} for the other parameters. */
+    public LogSummary createSummary(Position endPosition, long committedVersion, long commitTerm) {
+        List<BrokerInfo> brokers = state.getBrokers();
+        return new LogSummary(
+                state.getFormationId(),
+                endPosition,
+                version,
+                history,
+                committedVersion,
+                commitTerm,
+                brokers.stream().map(BrokerInfo::id).toList(),
+                brokers.stream()
+                        .filter(broker -> !broker.fenced())
+                        .map(BrokerInfo::id)
+                        .toList());
+    }
+
+    /** For the replay of a log whose tail may be uncommitted: the highest version that its content proves committed. */
+    public long getProvenCommittedVersion() {
+        return provenCommittedVersion;
+    }
+
+    public MetadataHistory getHistory() {
+        return history;
+    }
+
+    public VersionStamp getStamp() {
+        return history.getStamp(version);
+    }
+
+    /** Increases by one with each applied entry, and by more with an accepted loss. */
     public long getVersion() {
         return version;
     }

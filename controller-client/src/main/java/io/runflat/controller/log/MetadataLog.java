@@ -11,6 +11,14 @@ public interface MetadataLog {
         public static final Position NONE = new Position(0, -1);
     }
 
+    /**
+     * The latest metadata that a broker has applied, now or before its restart.
+     *
+     * @param formationId 0 for a broker with empty directories
+     * @param position of the last entry that this process has received, or {@link Position#NONE}
+     */
+    record BrokerReport(int brokerId, long formationId, long version, Position position) {}
+
     interface Listener {
         /** Delivers each committed entry once, in order, on every member. */
         void onCommit(Position position, byte[] entry);
@@ -42,10 +50,13 @@ public interface MetadataLog {
     }
 
     /**
-     * Reports the last entry that a broker has applied, or {@link Position#NONE}. A starting member whose peers cannot
-     * account for all committed entries waits for such reports and supports no candidate below them.
+     * A starting member whose peers cannot account for all committed entries waits for such reports, and supports no
+     * candidate below them.
      */
-    void addBrokerPosition(int brokerId, Position position);
+    void addBrokerReport(BrokerReport report);
+
+    /** Reports the committed metadata after each change. The member exchanges nothing with a peer whose log conflicts with it. */
+    default void publishSummary(LogSummary summary) {}
 
     /** On the leader, the last index that each member is known to hold, by node ID. It is -1 before a member has answered. */
     default Map<Integer, Long> getMatchIndexes() {

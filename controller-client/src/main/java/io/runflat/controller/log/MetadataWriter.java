@@ -1,6 +1,7 @@
 package io.runflat.controller.log;
 
 import io.runflat.common.EventLoop;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.ArrayList;
@@ -19,18 +20,23 @@ public final class MetadataWriter {
     private static final int LARGE_BATCH_RECORDS = 10_000;
 
     private final long term;
+    private final int branchId;
     private final CommittedMetadata committed;
     private final MetadataLog log;
     private final EventLoop loop;
     private final MetadataState state;
     private List<MetadataRecord> batch = new ArrayList<>();
     private long appendedVersion;
+    private MetadataHistory history;
     private long recordCount;
     private boolean entryRequired;
     private boolean closed;
 
-    public MetadataWriter(long term, CommittedMetadata committed, MetadataLog log, EventLoop loop) {
+    /** {@code branchId} must be the same for all writers of {@code term}. */
+    public MetadataWriter(long term, int branchId, CommittedMetadata committed, MetadataLog log, EventLoop loop) {
         this.term = term;
+        this.branchId = branchId;
+        this.history = committed.getHistory();
         this.committed = committed;
         this.log = log;
         this.loop = loop;
@@ -62,15 +68,36 @@ public final class MetadataWriter {
     public void flushBatch() {
         boolean hasCapacity = appendedVersion - committed.getVersion() < MAX_UNCOMMITTED_ENTRIES;
         if (!closed && entryRequired && (hasCapacity || isBatchLarge())) {
-            byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, ++appendedVersion, batch);
-            batch = new ArrayList<>();
-            entryRequired = false;
-            if (state.getClusterVersion() == 1) {
-                log.appendVersion1(term, entry);
-            } else {
-                log.append(term, entry);
-            }
+            appendBatch(/* acceptedLossVersion= */ 0);
         }
+    }
+
+    /** Appends the batch as the entry that accepts the loss of the versions up to {@code version}, and closes this writer. */
+    public void acceptLoss(long version) {
+        appendBatch(version);
+        close();
+    }
+
+    private void appendBatch(long acceptedLossVersion) {
+        appendedVersion++;
+        CommittedMetadata.Origin origin = null;
+        if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+            origin = new CommittedMetadata.Origin(branchId, committed.getVersion(), acceptedLossVersion);
+            history = history.addEntry(term, new VersionStamp(appendedVersion, branchId));
+        }
+        byte[] entry = CommittedMetadata.encodeEntry(state.getClusterVersion(), term, appendedVersion, batch, origin);
+        batch = new ArrayList<>();
+        entryRequired = false;
+        if (state.getClusterVersion() == 1) {
+            log.appendVersion1(term, entry);
+        } else {
+            log.append(term, entry);
+        }
+    }
+
+    /** Returns whether the log, including the uncommitted entries of this writer, continues from {@code stamp}. */
+    public boolean containsStamp(VersionStamp stamp) {
+        return history.containsStamp(stamp, appendedVersion);
     }
 
     public boolean isBatchLarge() {
@@ -101,6 +128,10 @@ public final class MetadataWriter {
 
     public long getCommittedIndex() {
         return committed.getPosition().index();
+    }
+
+    public boolean isClosed() {
+        return closed;
     }
 
     public void close() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param lease present in the active controller's response to a broker's heartbeat
  * @param clockReading present in every response to a heartbeat, from protocol version 2
  * @param voters where this controller reaches each member, so that clients follow one that has moved; from protocol version 2
+ * @param nodeId the sender, from protocol version 3
+ * @param historyRefusal present if the sender leads the log and refuses the receiver's last {@link Heartbeat#history}
  */
 public record ControllerStatus(
         Role role,
@@ -21,14 +23,23 @@ public record ControllerStatus(
         long metadataVersion,
         @Nullable Lease lease,
         @Nullable ClockReading clockReading,
-        @Nullable Map<Integer, Endpoint> voters) {
+        @Nullable Map<Integer, Endpoint> voters,
+        @Nullable Integer nodeId,
+        @Nullable HistoryRefusal historyRefusal) {
     public static final MessageCodec<ControllerStatus> CODEC = MessageCodec.create(ControllerStatus.class);
 
     public enum Role {
         STANDBY,
         ACTIVE,
-        /** Leads the log, but a broker has seen newer metadata: it was deposed, or the quorum has lost entries. */
+        /** Leads the log, but a broker has seen metadata that it lacks: it was deposed, or the quorum has lost entries. */
         OUTDATED
+    }
+
+    public enum HistoryRefusal {
+        /** The broker has applied an entry that the controller lacks. */
+        MISSING_ENTRIES,
+        /** The broker has been running since before an accepted loss of entries, and must load the metadata again. */
+        RESTART_REQUIRED
     }
 
     /**
@@ -42,10 +53,25 @@ public record ControllerStatus(
 
     public ControllerStatus addLease(Lease newLease) {
         return new ControllerStatus(
-                role, term, clusterId, formationId, metadataVersion, newLease, clockReading, voters);
+                role,
+                term,
+                clusterId,
+                formationId,
+                metadataVersion,
+                newLease,
+                clockReading,
+                voters,
+                nodeId,
+                historyRefusal);
     }
 
     public ControllerStatus addClockReading(ClockReading reading) {
-        return new ControllerStatus(role, term, clusterId, formationId, metadataVersion, lease, reading, voters);
+        return new ControllerStatus(
+                role, term, clusterId, formationId, metadataVersion, lease, reading, voters, nodeId, historyRefusal);
+    }
+
+    public ControllerStatus addHistoryRefusal(@Nullable HistoryRefusal refusal) {
+        return new ControllerStatus(
+                role, term, clusterId, formationId, metadataVersion, lease, clockReading, voters, nodeId, refusal);
     }
 }

@@ -2,6 +2,7 @@ package io.runflat.controller.protocol;
 
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.log.VersionStamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param knownVersion the highest metadata version that the sender or one of its directories has seen
  * @param broker present once the sender is a registered broker
  * @param sendTimeNanos on the sender's monotonic clock
+ * @param history present if the sender is a broker, registered or not, from protocol version 3
  */
 public record Heartbeat(
-        long formationId, long knownVersion, @Nullable BrokerStatus broker, long sendTimeNanos) {
+        long formationId,
+        long knownVersion,
+        @Nullable BrokerStatus broker,
+        long sendTimeNanos,
+        @Nullable BrokerHistory history) {
     public static final MessageCodec<Heartbeat> CODEC = MessageCodec.create(Heartbeat.class);
+
+    public Heartbeat(long formationId, long knownVersion, @Nullable BrokerStatus broker, long sendTimeNanos) {
+        this(formationId, knownVersion, broker, sendTimeNanos, null);
+    }
+
+    /** @param stamps the latest metadata that the process has received, and that each directory had at its start */
+    public record BrokerHistory(int brokerId, List<VersionStamp> stamps) {}
 
     /**
      * @param position the last entry of the metadata log that the broker has received

@@ -31,6 +31,7 @@ class CommittedMetadataTest {
             long term,
             long version,
             List<LaterRecord> records,
+            CommittedMetadata.@Nullable Origin origin,
             @Nullable Long addedComponent) {}
 
     record LaterSnapshot(int formatVersion, long version, List<LaterRecord> records) {}
@@ -60,6 +61,7 @@ class CommittedMetadataTest {
     }
 
     private static byte[] encodeEntry(int formatVersion, LaterRecord... records) {
-        return MessageCodec.create(LaterEntry.class).encode(new LaterEntry(formatVersion, 1, 1, List.of(records), 5L));
+        return MessageCodec.create(LaterEntry.class)
+                .encode(new LaterEntry(formatVersion, 1, 1, List.of(records), null, 5L));
     }
 }

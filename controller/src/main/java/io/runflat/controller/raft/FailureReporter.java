@@ -5,28 +5,45 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.apache.ratis.util.function.CheckedRunnable;
 
 /** Holds a member's stop signal, and reports the first failure that precedes it. Thread-safe. */
 final class FailureReporter {
-    private final Path directory;
-    private final Consumer<Throwable> failureHandler;
-    private final CountDownLatch stopSignal = new CountDownLatch(1);
-    private volatile boolean diskFull;
+    interface Handler {
+        /** {@code isRecoverable} if a new member can continue from the files, once the disk has space. */
+        void handleFailure(IOException failure, boolean isRecoverable);
+    }
 
-    FailureReporter(Path directory, Consumer<Throwable> failureHandler) {
+    private final Path directory;
+    private final Handler failureHandler;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private volatile boolean recoverable;
+
+    FailureReporter(Path directory, Handler failureHandler) {
         this.directory = directory;
         this.failureHandler = failureHandler;
     }
 
-    synchronized void reportFailure(Throwable cause) {
+    void reportFailure(Throwable cause) {
+        stopMember(cause, DiskFullException.isCauseOf(cause));
+    }
+
+    /**
+     * Ratis continues with a term that is not on disk, or without its election thread. The new member writes the term file
+     * first, so a lasting error is fatal there.
+     */
+    void reportTermFileFailure(IOException cause) {
+        stopMember(cause, /* isRecoverable= */ true);
+    }
+
+    private synchronized void stopMember(Throwable cause, boolean isRecoverable) {
         if (!isStopping()) {
-            diskFull = DiskFullException.isCauseOf(cause);
+            recoverable = isRecoverable;
             requestStop();
             String description = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
-            failureHandler.accept(
-                    new IOException("The metadata log in " + directory + " failed: " + description, cause));
+            failureHandler.handleFailure(
+                    new IOException("The metadata log in " + directory + " failed: " + description, cause),
+                    isRecoverable);
         }
     }
 
@@ -46,9 +63,9 @@ final class FailureReporter {
         stopSignal.countDown();
     }
 
-    /** Returns whether the member stopped because its disk is full. */
-    boolean isDiskFull() {
-        return diskFull;
+    /** Returns whether the member stopped after a failure from which a new member can continue. */
+    boolean hasRecoverableFailure() {
+        return recoverable;
     }
 
     boolean isStopping() {

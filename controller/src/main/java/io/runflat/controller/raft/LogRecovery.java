@@ -78,6 +78,11 @@ final class LogRecovery {
         return Positions.getHigher(lastPosition, snapshotPosition);
     }
 
+    /** Returns the segment files in the order of the log. */
+    static List<Path> listSegmentFiles(FileSystem fileSystem, Path directory) throws IOException {
+        return listSegments(fileSystem, directory).stream().map(Segment::file).toList();
+    }
+
     private static void truncateTail(FileSystem fileSystem, Path file, RaftSegmentScanner.Result result)
             throws IOException {
         if (result.torn()) {

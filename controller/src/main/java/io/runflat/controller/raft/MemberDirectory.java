@@ -4,6 +4,7 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
+import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import java.io.Closeable;
@@ -136,7 +137,9 @@ final class MemberDirectory implements Closeable {
         if (state == StorageState.UNINITIALIZED) {
             fileSystem.syncAncestors(config.directory());
         }
-        return new MemberStatus(state, Math.max(term, lastPosition.term()), lastPosition, snapshotPosition);
+        LogSummary summary = MemberHistory.summarizeLog(
+                snapshots, LogRecovery.listSegmentFiles(fileSystem, logDirectory), lastPosition);
+        return new MemberStatus(state, Math.max(term, lastPosition.term()), lastPosition, snapshotPosition, summary);
     }
 
     private StorageState readStorageState() throws IOException {

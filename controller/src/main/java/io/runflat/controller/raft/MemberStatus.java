@@ -1,14 +1,26 @@
 package io.runflat.controller.raft;
 
+import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataLog.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a member reports to the {@link StartupGate} of a starting peer.
  *
  * @param lastPosition the last entry of the log or snapshot, durable or not
  * @param appliedPosition an entry that is known to be committed
+ * @param summary from protocol version 3; it can end before {@code lastPosition} while the member runs
  */
-record MemberStatus(StorageState storageState, long term, Position lastPosition, Position appliedPosition) {
+record MemberStatus(
+        StorageState storageState,
+        long term,
+        Position lastPosition,
+        Position appliedPosition,
+        @Nullable LogSummary summary) {
+    MemberStatus(StorageState storageState, long term, Position lastPosition, Position appliedPosition) {
+        this(storageState, term, lastPosition, appliedPosition, null);
+    }
+
     enum StorageState {
         /** The directory was new or wiped, and the member has not caught up since. */
         UNINITIALIZED,
@@ -20,5 +32,11 @@ record MemberStatus(StorageState storageState, long term, Position lastPosition,
 
     boolean isIntact() {
         return storageState == StorageState.INTACT;
+    }
+
+    @Override
+    public String toString() {
+        return storageState + " in term " + term + " up to " + lastPosition
+                + (summary == null ? "" : " with " + summary.describeHistory());
     }
 }

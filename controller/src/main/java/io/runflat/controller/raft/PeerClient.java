@@ -34,11 +34,13 @@ final class PeerClient {
     private final QuorumConfig config;
     private final Transport transport;
     private final EventLoop loop;
+    private final MemberHistory history;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
     private long nextCallId;
     private boolean closed;
 
-    PeerClient(QuorumConfig config, Transport transport, EventLoop loop) {
+    PeerClient(QuorumConfig config, Transport transport, EventLoop loop, MemberHistory history) {
+        this.history = history;
         this.config = config;
         this.transport = transport;
         this.loop = loop;
@@ -53,7 +55,15 @@ final class PeerClient {
             } else {
                 connections
                         .computeIfAbsent(new Route(peerId, method.getLane()), PeerConnection::new)
-                        .sendRequest(new Request(nextCallId++, config.getIdentity(), peerId, method, payload), result);
+                        .sendRequest(
+                                new Request(
+                                        nextCallId++,
+                                        config.getIdentity(),
+                                        peerId,
+                                        method,
+                                        payload,
+                                        history.getSummary()),
+                                result);
             }
         });
         return result;

@@ -1,6 +1,7 @@
 package io.runflat.controller.raft;
 
 import io.runflat.common.codec.MessageCodec;
+import io.runflat.controller.log.LogSummary;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between members. A payload is a Ratis protobuf message or an encoded {@link MemberStatus}. */
@@ -35,7 +36,14 @@ final class PeerProtocol {
         }
     }
 
-    record Request(long callId, QuorumIdentity identity, int targetNodeId, Method method, byte[] payload) {}
+    /** @param summary of the sender's log, from protocol version 3 */
+    record Request(
+            long callId,
+            QuorumIdentity identity,
+            int targetNodeId,
+            Method method,
+            byte[] payload,
+            @Nullable LogSummary summary) {}
 
     record Response(long callId, @Nullable String error, byte[] payload) {}
 

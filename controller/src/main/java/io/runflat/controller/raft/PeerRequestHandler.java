@@ -2,24 +2,35 @@ package io.runflat.controller.raft;
 
 import io.runflat.controller.raft.PeerProtocol.Method;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Passes requests to a running Ratis server, and ensures that each reply claims only durable state. */
-final class PeerRequestHandler implements PeerServer.Handler {
+final class PeerRequestHandler {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final MemberDirectory directory;
     private final VoteFilter voteFilter;
     private final FailureReporter failures;
+
+    /**
+     * Ratis checks a leader's term and then changes the log without holding its monitor. A forced election in between could
+     * make this member a leader whose log the former leader truncates.
+     */
+    private final Object appendLock = new Object();
 
     /** The last term of an append for which the term file is known to be durable. Belongs to the replication lane. */
     private long syncedTerm;
@@ -33,13 +44,12 @@ final class PeerRequestHandler implements PeerServer.Handler {
         this.failures = failures;
     }
 
-    @Override
-    public byte[] handleRequest(Method method, byte[] payload) throws IOException {
+    byte[] handleRequest(Method method, byte[] payload) throws IOException {
         return switch (method) {
             case REQUEST_VOTE ->
                 requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray();
             case START_ELECTION ->
-                server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
+                startElection(StartLeaderElectionRequestProto.parseFrom(payload))
                         .toByteArray();
             case APPEND_ENTRIES ->
                 appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
@@ -49,9 +59,15 @@ final class PeerRequestHandler implements PeerServer.Handler {
         };
     }
 
+    private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
+        synchronized (appendLock) {
+            return server.startLeaderElection(request);
+        }
+    }
+
     private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         voteFilter.checkCandidate(request);
-        RequestVoteReplyProto reply = server.requestVote(request);
+        RequestVoteReplyProto reply = callWithTermUpdate(() -> server.requestVote(request));
         if (!request.getPreVote()) {
             failures.runDiskOperation(directory::syncLogDirectory);
         }
@@ -65,10 +81,12 @@ final class PeerRequestHandler implements PeerServer.Handler {
      * still queued for its disk. So the reply's match index is limited to the flush index.
      */
     private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = server.appendEntries(request);
+        AppendEntriesReplyProto reply =
+                callWithTermUpdate(() -> IOUtils.getFromFuture(startAppend(request), () -> "the append"));
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
             return reply;
         }
+        checkLeaderTerm(request.getLeaderTerm());
         if (request.getLeaderTerm() > syncedTerm) {
             failures.runDiskOperation(directory::syncLogDirectory);
             syncedTerm = request.getLeaderTerm();
@@ -79,7 +97,44 @@ final class PeerRequestHandler implements PeerServer.Handler {
         return reply.toBuilder().setMatchIndex(matchIndex).build();
     }
 
+    private CompletableFuture<AppendEntriesReplyProto> startAppend(AppendEntriesRequestProto request)
+            throws IOException {
+        synchronized (appendLock) {
+            return server.appendEntriesAsync(request);
+        }
+    }
+
+    /** This member may have voted, on a log without the entries, after Ratis checked the term (RATIS-2644). */
+    private void checkLeaderTerm(long leaderTerm) throws IOException {
+        // A vote compares the logs and raises the term under this monitor.
+        synchronized (division) {
+            long term = division.getInfo().getCurrentTerm();
+            if (term != leaderTerm) {
+                throw new IOException("The term changed from " + leaderTerm + " to " + term + " during the append");
+            }
+        }
+    }
+
+    /** Ratis refuses a request with a {@link RaftException}, and passes on a failed write of the term file unchanged. */
+    private <T> T callWithTermUpdate(CheckedSupplier<T, IOException> call) throws IOException {
+        try {
+            return call.get();
+        } catch (IOException e) {
+            if (!(e instanceof RaftException || e.getCause() instanceof RuntimeException)) {
+                failures.reportTermFileFailure(e);
+            }
+            throw e;
+        }
+    }
+
     private InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        RaftLog log = division.getRaftLog();
+        // An installation resets the flush index to that of the snapshot, even below entries that are on disk.
+        long snapshotIndex = directory.getSnapshots().getCoveredPosition().index();
+        if (log.getFlushIndex() != snapshotIndex && log.getFlushIndex() < log.getNextIndex() - 1) {
+            // Ratis would drop the queued writes, including changes of the open segment (RATIS-2902).
+            throw new IOException("The entries after index " + log.getFlushIndex() + " are still being written");
+        }
         if (division.getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
             // Ratis would combine the state of one snapshot with the index of the other.
             throw new IOException("The previously installed snapshot is still being loaded");

@@ -3,7 +3,6 @@ package io.runflat.controller.raft;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.raft.PeerProtocol.Lane;
-import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.controller.raft.PeerProtocol.Request;
 import io.runflat.controller.raft.PeerProtocol.Response;
 import io.runflat.transport.Connection;
@@ -19,6 +18,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the other members' requests on the network loop and runs them in order on one thread per lane. */
@@ -28,16 +28,12 @@ final class PeerServer {
 
     private static final int MAX_QUEUED_REPLICATION_REQUESTS = 2;
 
-    interface Handler {
-        byte[] handleRequest(Method method, byte[] payload) throws IOException;
-    }
-
     private final QuorumConfig config;
     private final EventLoop loop;
-    private final Handler handler;
+    private final CheckedFunction<Request, byte[], IOException> handler;
     private final Map<Lane, ExecutorService> executors = new EnumMap<>(Lane.class);
 
-    PeerServer(QuorumConfig config, EventLoop loop, Handler handler) {
+    PeerServer(QuorumConfig config, EventLoop loop, CheckedFunction<Request, byte[], IOException> handler) {
         this.config = config;
         this.loop = loop;
         this.handler = handler;
@@ -93,7 +89,7 @@ final class PeerServer {
 
     private void runRequest(Connection connection, Request request) {
         try {
-            byte[] payload = handler.handleRequest(request.method(), request.payload());
+            byte[] payload = handler.apply(request);
             loop.execute(() -> sendResponse(connection, request, null, payload));
         } catch (IOException | RuntimeException e) {
             loop.execute(() -> sendResponse(connection, request, e.toString(), new byte[0]));

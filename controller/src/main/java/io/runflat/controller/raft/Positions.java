@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Raft's ordering of log positions: by term, then by index. */
 final class Positions {
-    private static final Comparator<Position> ORDER =
+    static final Comparator<Position> ORDER =
             Comparator.comparingLong(Position::term).thenComparingLong(Position::index);
 
     private Positions() {}

@@ -6,6 +6,7 @@ import io.runflat.common.file.FileSystem;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.PeerProtocol.Method;
+import io.runflat.controller.raft.PeerProtocol.Request;
 import io.runflat.controller.raft.StartupGate.Bounds;
 import io.runflat.transport.Transport;
 import java.io.IOException;
@@ -28,13 +29,13 @@ import org.slf4j.LoggerFactory;
 final class QuorumMember {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
     private static final long POLL_INTERVAL_MS = 25;
-    private static final long DISK_PROBE_INTERVAL_MS = 1_000;
     private static final long SHUTDOWN_STEP_TIMEOUT_MS = 500;
 
     private final QuorumConfig config;
 
     private final Clock clock;
     private final StartupGate gate;
+    private final MemberHistory history;
     private final ListenerDispatcher dispatcher;
     private final FailureReporter failures;
     private final MemberDirectory directory;
@@ -44,14 +45,11 @@ final class QuorumMember {
     private final VoteFilter voteFilter = new VoteFilter();
     private final MetadataStateMachine stateMachine;
     private final TransportServerRpc rpc;
+    private final RatisThreads ratisThreads;
 
     private volatile StorageState storageState = StorageState.UNINITIALIZED;
-    private volatile Supplier<MemberStatus> statusSupplier = () -> {
-        throw new IllegalStateException("The member is recovering its storage");
-    };
-    private volatile PeerServer.Handler raftHandler = (_, _) -> {
-        throw new IOException("The member is waiting for the status of its peers");
-    };
+    private volatile @Nullable Supplier<MemberStatus> statusSupplier;
+    private volatile @Nullable PeerRequestHandler raftHandler;
     private volatile @Nullable EntryWriter writer;
     private volatile Map<Integer, Long> matchIndexes = Map.of();
     private boolean caughtUp;
@@ -62,20 +60,23 @@ final class QuorumMember {
             FileSystem fileSystem,
             EventLoop networkLoop,
             StartupGate gate,
+            MemberHistory history,
             ListenerDispatcher dispatcher,
             FailureReporter failures) {
         this.config = config;
 
         this.clock = networkLoop.getClock();
         this.gate = gate;
+        this.history = history;
         this.dispatcher = dispatcher;
         this.failures = failures;
         directory = new MemberDirectory(config, fileSystem);
-        client = new PeerClient(config, transport, networkLoop);
+        client = new PeerClient(config, transport, networkLoop, history);
         peerServer = new PeerServer(config, networkLoop, this::handleRequest);
         poller = new PeerStatusPoller(config.getPeerIds(), client, gate, clock);
         stateMachine = new MetadataStateMachine(directory, dispatcher, failures);
         rpc = new TransportServerRpc(client, directory, voteFilter, failures);
+        ratisThreads = new RatisThreads(config.nodeId(), failures);
     }
 
     /** Thread-safe. Before Ratis runs, this member leads no term, so the entry is dropped. */
@@ -100,13 +101,17 @@ final class QuorumMember {
 
             MemberStatus recovered = directory.recoverStorage();
             storageState = recovered.storageState();
+            history.updateSummary(recovered.summary());
             statusSupplier = () -> new MemberStatus(
-                    storageState, recovered.term(), recovered.lastPosition(), recovered.appliedPosition());
+                    storageState,
+                    recovered.term(),
+                    recovered.lastPosition(),
+                    recovered.appliedPosition(),
+                    recovered.summary());
             poller.pollPeers(recovered);
             // Building loads Ratis's classes while the peers answer. It does not open the storage.
             try (RaftServer server = buildServer()) {
                 if (waitForGate(recovered)) {
-                    server.start();
                     superviseServer(server.getDivision(RatisIds.GROUP_ID), recovered);
                 }
             }
@@ -127,6 +132,7 @@ final class QuorumMember {
                 .setProperties(RatisSettings.createProperties(directory.getStorageDirectory()))
                 .setParameters(TransportRpcType.createParameters(rpc))
                 .setStateMachine(stateMachine)
+                .setThreadGroup(ratisThreads)
                 .build();
     }
 
@@ -159,11 +165,12 @@ final class QuorumMember {
             throws IOException, InterruptedException {
         EntryWriter entryWriter = new EntryWriter(division, failures);
         LeaderWatchdog watchdog = new LeaderWatchdog(division, rpc, client);
+        // A single voter can lead before start returns.
         writer = entryWriter;
-        statusSupplier = () -> readStatus(division);
-        raftHandler = new PeerRequestHandler(division, directory, voteFilter, failures);
-        long nextProbeTimeMs = clock.getMonotonicMs() + DISK_PROBE_INTERVAL_MS;
         try {
+            division.getRaftServer().start();
+            statusSupplier = () -> readStatus(division);
+            raftHandler = new PeerRequestHandler(division, directory, voteFilter, failures);
             while (!failures.waitForStop(POLL_INTERVAL_MS)) {
                 if (!division.getInfo().isAlive()) {
                     directory.probeDisk();
@@ -179,12 +186,9 @@ final class QuorumMember {
                 if (stateMachine.isSnapshotDue()) {
                     entryWriter.requestSnapshot();
                 }
-                if (division.getInfo().getLeaderId() != null) {
-                    nextProbeTimeMs = nowMs + DISK_PROBE_INTERVAL_MS;
-                } else if (nowMs >= nextProbeTimeMs) {
-                    // Ratis only logs a failure to write its term file during an election.
-                    directory.probeDisk();
-                    nextProbeTimeMs = clock.getMonotonicMs() + DISK_PROBE_INTERVAL_MS;
+                if (ratisThreads.hasElectionFailed(division)) {
+                    failures.reportTermFileFailure(
+                            new IOException("An election has failed; see the preceding log messages"));
                 }
             }
             entryWriter.close();
@@ -220,12 +224,24 @@ final class QuorumMember {
                 state,
                 division.getInfo().getCurrentTerm(),
                 Positions.getHigher(logPosition, directory.getSnapshots().getCoveredPosition()),
-                Positions.fromTermIndex(stateMachine.getLastAppliedTermIndex()));
+                Positions.fromTermIndex(stateMachine.getLastAppliedTermIndex()),
+                history.getSummary());
     }
 
-    private byte[] handleRequest(Method method, byte[] payload) throws IOException {
-        return method == Method.GET_STATUS
-                ? PeerProtocol.STATUS_CODEC.encode(statusSupplier.get())
-                : raftHandler.handleRequest(method, payload);
+    /** Reads the handlers first: once either is present, {@link #history} has the recovered log. */
+    private byte[] handleRequest(Request request) throws IOException {
+        Supplier<MemberStatus> currentSupplier = statusSupplier;
+        PeerRequestHandler currentHandler = raftHandler;
+        if (currentSupplier == null) {
+            throw new IOException("The member is recovering its storage");
+        }
+        history.checkPeer(request.summary());
+        if (request.method() == Method.GET_STATUS) {
+            return PeerProtocol.STATUS_CODEC.encode(currentSupplier.get());
+        }
+        if (currentHandler == null) {
+            throw new IOException("The member is waiting for the status of its peers");
+        }
+        return currentHandler.handleRequest(request.method(), request.payload());
     }
 }

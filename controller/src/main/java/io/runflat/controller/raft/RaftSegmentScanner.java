@@ -2,11 +2,14 @@ package io.runflat.controller.raft;
 
 import io.runflat.common.MalformedDataException;
 import io.runflat.controller.log.MetadataLog.Position;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +67,19 @@ final class RaftSegmentScanner {
             }
         }
         return new Result(lastPosition, validSize, torn);
+    }
+
+    /** Returns the entries of a segment that {@link LogRecovery} has repaired. */
+    static List<LogEntryProto> readEntries(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        List<LogEntryProto> entries = new ArrayList<>();
+        int offset = HEADER.limit();
+        for (Frame frame = parseFrame(bytes, offset); frame != null; frame = parseFrame(bytes, offset)) {
+            entries.add(LogEntryProto.parseDelimitedFrom(
+                    new ByteArrayInputStream(bytes, offset, frame.endOffset() - offset)));
+            offset = frame.endOffset();
+        }
+        return entries;
     }
 
     /** Filters by index first: computing a checksum at each offset of a torn entry would take quadratic time. */

@@ -2,8 +2,8 @@ package io.runflat.controller.raft;
 
 import io.runflat.common.Checks;
 import io.runflat.common.EventLoop;
-import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileSystem;
+import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.transport.Transport;
 import java.io.IOException;
@@ -32,6 +32,7 @@ public final class RatisMetadataLog implements MetadataLog {
     private final Consumer<Throwable> fatalErrorHandler;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final MemberHistory history = new MemberHistory();
     private boolean started;
     private volatile StartupGate gate;
     private volatile @Nullable FailureReporter failures;
@@ -88,8 +89,13 @@ public final class RatisMetadataLog implements MetadataLog {
     }
 
     @Override
-    public void addBrokerPosition(int brokerId, Position position) {
-        gate.addBrokerPosition(position);
+    public void addBrokerReport(BrokerReport report) {
+        gate.addBrokerReport(report);
+    }
+
+    @Override
+    public void publishSummary(LogSummary summary) {
+        history.updateSummary(summary);
     }
 
     @Override
@@ -116,7 +122,7 @@ public final class RatisMetadataLog implements MetadataLog {
         return termination.copy();
     }
 
-    /** A full disk ends the member, because Ratis cannot continue after a failed write. A new one then recovers its files. */
+    /** Ratis cannot continue after a failed write. If the failure is recoverable, a new member recovers the files. */
     private void superviseMembers(DeduplicatingListener listener) {
         try {
             while (runMember(listener) && waitForFreeSpace()) {
@@ -129,10 +135,10 @@ public final class RatisMetadataLog implements MetadataLog {
         }
     }
 
-    /** Returns whether the member ended because the disk is full. */
+    /** Returns whether the member ended with a recoverable failure. */
     private boolean runMember(DeduplicatingListener listener) {
-        FailureReporter memberFailures =
-                new FailureReporter(config.directory(), failure -> handleFailure(failure, listener));
+        FailureReporter memberFailures = new FailureReporter(
+                config.directory(), (failure, isRecoverable) -> handleFailure(failure, isRecoverable, listener));
         failures = memberFailures;
         if (stopSignal.getCount() == 0) {
             return false;
@@ -140,8 +146,8 @@ public final class RatisMetadataLog implements MetadataLog {
         try {
             ListenerDispatcher dispatcher =
                     new ListenerDispatcher(config.nodeId(), controllerLoop, listener, memberFailures);
-            QuorumMember newMember =
-                    new QuorumMember(config, transport, fileSystem, networkLoop, gate, dispatcher, memberFailures);
+            QuorumMember newMember = new QuorumMember(
+                    config, transport, fileSystem, networkLoop, gate, history, dispatcher, memberFailures);
             boolean isFirstMember = member == null;
             member = newMember;
             if (isFirstMember) {
@@ -154,11 +160,11 @@ public final class RatisMetadataLog implements MetadataLog {
         } catch (Throwable failure) {
             memberFailures.reportFailure(failure);
         }
-        return memberFailures.isDiskFull();
+        return memberFailures.hasRecoverableFailure();
     }
 
-    private void handleFailure(Throwable failure, DeduplicatingListener listener) {
-        if (DiskFullException.isCauseOf(failure)) {
+    private void handleFailure(Throwable failure, boolean isRecoverable, DeduplicatingListener listener) {
+        if (isRecoverable) {
 
             // Ratis takes seconds to close, and a peer may lead sooner.
             controllerLoop.execute(() -> {

@@ -1,8 +1,11 @@
 package io.runflat.controller.raft;
 
+import io.runflat.controller.log.MetadataLog.BrokerReport;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * all                   all are empty, none is damaged     statuses            none
  * all                   a majority is intact               statuses            none
  * some                  intact peers meet every quorum     statuses            FALLBACK_DELAY_MS
- * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after a broker's report
- * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after a broker's report
+ * some                  a majority is intact               statuses, brokers   FALLBACK_DELAY_MS after the BrokerEvidence
+ * all                   at least one is intact             statuses, brokers   FALLBACK_DELAY_MS after the BrokerEvidence
  * </pre>
  */
 final class StartupGate {
@@ -49,7 +52,8 @@ final class StartupGate {
     private final Map<Integer, ReceivedStatus> peerStatuses = new TreeMap<>();
     private long highestTerm;
     private Position highestAppliedPosition = Position.NONE;
-    private @Nullable Position highestBrokerPosition;
+    private final BrokerEvidence brokerEvidence = new BrokerEvidence();
+    private String missingEvidence = "";
     private Evidence evidence = Evidence.INSUFFICIENT;
     private long evidenceChangeTimeMs;
     private @Nullable Bounds bounds;
@@ -65,9 +69,8 @@ final class StartupGate {
         highestAppliedPosition = Positions.getHigher(highestAppliedPosition, status.appliedPosition());
     }
 
-    synchronized void addBrokerPosition(Position position) {
-        highestBrokerPosition =
-                highestBrokerPosition == null ? position : Positions.getHigher(highestBrokerPosition, position);
+    synchronized void addBrokerReport(BrokerReport report) {
+        brokerEvidence.addReport(report);
     }
 
     /**
@@ -99,8 +102,8 @@ final class StartupGate {
     synchronized String describeEvidence() {
         Map<Integer, MemberStatus> statuses = new TreeMap<>();
         peerStatuses.forEach((peerId, received) -> statuses.put(peerId, received.status()));
-        return "answering peers " + statuses + ", highest broker position " + highestBrokerPosition + ", bounds "
-                + bounds;
+        return "answering peers " + statuses + ", bounds " + bounds
+                + (evidence == Evidence.INSUFFICIENT ? ", waiting for " + missingEvidence : "");
     }
 
     private Evidence classifyEvidence(MemberStatus localStatus, List<MemberStatus> statuses) {
@@ -116,19 +119,35 @@ final class StartupGate {
         }
         boolean logMaySurvive =
                 intactCount >= majority || (allAnswered && statuses.stream().anyMatch(StartupGate::hasIntactLog));
-        return logMaySurvive && highestBrokerPosition != null ? Evidence.BROKER_POSITIONS : Evidence.INSUFFICIENT;
+        String missing = logMaySurvive
+                ? brokerEvidence.findMissingEvidence(findLongestLog(statuses))
+                : "more controllers with an intact log of this history";
+        if (missing == null) {
+            return Evidence.BROKER_POSITIONS;
+        }
+        missingEvidence = logMaySurvive && !allAnswered ? "the other controllers, or else for " + missing : missing;
+        return Evidence.INSUFFICIENT;
     }
 
     private Bounds deriveBounds(MemberStatus localStatus, List<MemberStatus> statuses) {
         long term = Math.max(highestTerm, localStatus.term());
         Position position =
                 statuses.stream().map(MemberStatus::lastPosition).reduce(highestAppliedPosition, Positions::getHigher);
-        if (evidence == Evidence.BROKER_POSITIONS && highestBrokerPosition != null) {
+        if (evidence == Evidence.BROKER_POSITIONS) {
+            Position highestBrokerPosition = brokerEvidence.getHighestPosition(findLongestLog(statuses));
             return new Bounds(
                     Math.max(term, highestBrokerPosition.term()) + TERM_MARGIN,
                     Positions.getHigher(position, highestBrokerPosition));
         }
         return new Bounds(term, position);
+    }
+
+    /** Among equal logs, prefers one of a release that sends a summary. */
+    private static MemberStatus findLongestLog(List<MemberStatus> statuses) {
+        return Collections.max(
+                statuses,
+                Comparator.comparing(MemberStatus::lastPosition, Positions.ORDER)
+                        .thenComparing(status -> status.summary() != null));
     }
 
     private static boolean isEmpty(MemberStatus status) {

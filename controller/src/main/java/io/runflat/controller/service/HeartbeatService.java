@@ -29,8 +29,13 @@ public final class HeartbeatService {
         clients.start(transport, ControllerServices.HEARTBEATS, loop, Client::new);
     }
 
-    public void broadcastStatus(ControllerStatus status) {
-        clients.getListeners().forEach(client -> client.sendStatus(status));
+    /** Sends each client the result of {@code statusFactory} for its last heartbeat. */
+    public void broadcastStatus(Function<Heartbeat, ControllerStatus> statusFactory) {
+        for (Client client : clients.getListeners()) {
+            if (client.lastHeartbeat != null) {
+                client.sendStatus(statusFactory.apply(client.lastHeartbeat));
+            }
+        }
     }
 
     public void close() {
@@ -39,7 +44,7 @@ public final class HeartbeatService {
 
     private final class Client implements ConnectionListener {
         private final Connection connection;
-        private Heartbeat.@Nullable BrokerStatus broker;
+        private @Nullable Heartbeat lastHeartbeat;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -48,14 +53,14 @@ public final class HeartbeatService {
         @Override
         public void onMessage(ByteBuf message) {
             Heartbeat heartbeat = Heartbeat.CODEC.decode(message);
-            broker = heartbeat.broker();
+            lastHeartbeat = heartbeat;
             sendStatus(heartbeatHandler.apply(heartbeat));
         }
 
         @Override
         public void onClosed(CloseCause cause) {
-            if (broker != null) {
-                disconnectHandler.accept(broker);
+            if (lastHeartbeat != null && lastHeartbeat.broker() != null) {
+                disconnectHandler.accept(lastHeartbeat.broker());
             }
         }
 

@@ -4,15 +4,20 @@ import static io.runflat.controller.raft.StartupGate.FALLBACK_DELAY_MS;
 import static io.runflat.controller.raft.StartupGate.TERM_MARGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.controller.log.LogSummary;
+import io.runflat.controller.log.MetadataHistory;
+import io.runflat.controller.log.MetadataLog.BrokerReport;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.StartupGate.Bounds;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StartupGateTest {
     private static final MemberStatus EMPTY =
             new MemberStatus(StorageState.UNINITIALIZED, 0, Position.NONE, Position.NONE);
     private static final MemberStatus DAMAGED = new MemberStatus(StorageState.DAMAGED, 0, Position.NONE, Position.NONE);
+    private static final long FORMATION_ID = 7;
     private static final long LONG_WAIT_MS = 10 * FALLBACK_DELAY_MS;
 
     private StartupGate gate = new StartupGate(3);
@@ -26,7 +31,7 @@ class StartupGateTest {
 
     @Test
     void formationNeedsAllMembers() {
-        gate.addBrokerPosition(Position.NONE);
+        addBrokerPosition(Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY)).isNull();
         assertThat(pollFor(0, EMPTY, EMPTY, EMPTY)).isEqualTo(new Bounds(0, Position.NONE));
     }
@@ -39,7 +44,7 @@ class StartupGateTest {
 
     @Test
     void damagedMemberPreventsFormation() {
-        gate.addBrokerPosition(Position.NONE);
+        addBrokerPosition(Position.NONE);
         MemberStatus intactButEmpty = new MemberStatus(StorageState.INTACT, 0, Position.NONE, Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, DAMAGED, EMPTY)).isNull();
         assertThat(pollFor(LONG_WAIT_MS, DAMAGED, DAMAGED, intactButEmpty)).isNull();
@@ -53,7 +58,7 @@ class StartupGateTest {
 
     @Test
     void brokerPositionOfAnotherFormationDoesNotBlockCompleteQuorum() {
-        gate.addBrokerPosition(new Position(90, 900));
+        addBrokerPosition(new Position(90, 900));
         assertThat(pollFor(0, createStatus(1, 5), createStatus(1, 5), createStatus(1, 4)))
                 .isEqualTo(createBounds(1, 1, 5));
     }
@@ -64,16 +69,16 @@ class StartupGateTest {
         MemberStatus peer = createStatus(2, 12);
         assertThat(pollFor(LONG_WAIT_MS, local, peer)).isNull();
 
-        gate.addBrokerPosition(Position.NONE);
+        addBrokerPosition(Position.NONE);
         assertThat(pollFor(FALLBACK_DELAY_MS - 200, local, peer)).isNull();
-        gate.addBrokerPosition(new Position(3, 15));
-        gate.addBrokerPosition(new Position(2, 11));
+        addBrokerPosition(new Position(3, 15));
+        addBrokerPosition(new Position(2, 11));
         assertThat(pollFor(200, local, peer)).isEqualTo(createBounds(3 + TERM_MARGIN, 3, 15));
     }
 
     @Test
     void delayStartsWhenMajorityAnswers() {
-        gate.addBrokerPosition(Position.NONE);
+        addBrokerPosition(Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, createStatus(2, 10))).isNull();
         assertThat(pollFor(FALLBACK_DELAY_MS - 200, createStatus(2, 10), createStatus(2, 10)))
                 .isNull();
@@ -81,7 +86,7 @@ class StartupGateTest {
 
     @Test
     void knownLossAndMissingPeerAreNeverEnough() {
-        gate.addBrokerPosition(Position.NONE);
+        addBrokerPosition(Position.NONE);
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, createStatus(2, 10))).isNull();
         assertThat(pollFor(LONG_WAIT_MS, createStatus(2, 10), DAMAGED)).isNull();
     }
@@ -89,7 +94,7 @@ class StartupGateTest {
     @Test
     void singleSurvivorMustReachBrokerPosition() {
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY, createStatus(2, 10))).isNull();
-        gate.addBrokerPosition(new Position(2, 11));
+        addBrokerPosition(new Position(2, 11));
         assertThat(pollFor(LONG_WAIT_MS, EMPTY, EMPTY, createStatus(2, 10)))
                 .isEqualTo(createBounds(2 + TERM_MARGIN, 2, 11));
     }
@@ -98,7 +103,7 @@ class StartupGateTest {
     void lostPeerLowersPositionOnlyToWhatItHadApplied() {
         MemberStatus local = createStatus(2, 10);
         MemberStatus leader = new MemberStatus(StorageState.INTACT, 2, new Position(2, 20), new Position(2, 15));
-        gate.addBrokerPosition(Position.NONE);
+        addBrokerPosition(Position.NONE);
         assertThat(pollFor(0, local, local, leader)).isEqualTo(createBounds(2, 2, 20));
         assertThat(pollFor(LONG_WAIT_MS, local, local)).isEqualTo(createBounds(2, 2, 15));
     }
@@ -117,6 +122,75 @@ class StartupGateTest {
         assertThat(pollFor(FALLBACK_DELAY_MS - 200, EMPTY, peer, peer, createStatus(2, 11)))
                 .isNull();
         assertThat(pollFor(200, EMPTY, peer, peer, createStatus(2, 11))).isEqualTo(createBounds(2, 2, 11));
+    }
+
+    @Test
+    void startingBrokersOpenTheGateWithOneOfThemMissing() {
+        MemberStatus member = createStatusWithBrokers(17, List.of(1, 2, 3));
+        addStartingBroker(1, 17);
+        addStartingBroker(2, 16);
+
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isEqualTo(createBounds(2 + TERM_MARGIN, 2, 17));
+    }
+
+    @Test
+    void oneLaggingBrokerAndBrokersWithoutThisHistoryAreNotEnough() {
+        MemberStatus member = createStatusWithBrokers(17, List.of(1, 2, 3));
+        addStartingBroker(3, 15);
+        addStartingBroker(4, 15);
+        gate.addBrokerReport(new BrokerReport(1, 0, 0, Position.NONE));
+        gate.addBrokerReport(new BrokerReport(2, FORMATION_ID + 1, 15, Position.NONE));
+
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
+        assertThat(gate.describeEvidence()).contains("brokers [1, 2] have not reported");
+    }
+
+    @Test
+    void allUnfencedBrokersAreEnough() {
+        MemberStatus member = createStatusWithBrokers(17, List.of(3));
+        addStartingBroker(3, 17);
+
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNotNull();
+    }
+
+    @Test
+    void startingBrokerThatIsAheadKeepsTheGateClosedUntilTheNewerLogAnswers() {
+        MemberStatus member = createStatusWithBrokers(17, List.of(1, 2, 3));
+        addStartingBroker(1, 20);
+        addStartingBroker(2, 17);
+        addStartingBroker(3, 15);
+
+        assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
+        assertThat(gate.describeEvidence()).contains("metadata version 20, which broker 1 has applied");
+        assertThat(pollFor(0, member, member, createStatusWithBrokers(20, List.of(1, 2))))
+                .isEqualTo(createBounds(2, 2, 20));
+    }
+
+    @Test
+    void runningPeerCountsEntriesThatItHasNotApplied() {
+        MemberStatus local = createStatusWithBrokers(17, List.of(1, 2, 3));
+        MemberStatus peer =
+                new MemberStatus(StorageState.INTACT, 2, new Position(2, 18), new Position(2, 17), local.summary());
+        addStartingBroker(1, 18);
+        addStartingBroker(2, 18);
+
+        assertThat(pollFor(LONG_WAIT_MS, local, peer)).isEqualTo(createBounds(2 + TERM_MARGIN, 2, 18));
+    }
+
+    private void addStartingBroker(int brokerId, long version) {
+        gate.addBrokerReport(new BrokerReport(brokerId, FORMATION_ID, version, Position.NONE));
+    }
+
+    /** Brokers 1 to 3 are registered. */
+    private static MemberStatus createStatusWithBrokers(long version, List<Integer> unfencedIds) {
+        Position position = new Position(2, version);
+        LogSummary summary = new LogSummary(
+                FORMATION_ID, position, version, MetadataHistory.EMPTY, version - 1, 2, List.of(1, 2, 3), unfencedIds);
+        return new MemberStatus(StorageState.INTACT, 2, position, Position.NONE, summary);
+    }
+
+    private void addBrokerPosition(Position position) {
+        gate.addBrokerReport(new BrokerReport(1, 0, 0, position));
     }
 
     /** Reports the statuses every 100 ms, from now until {@code durationMs} has elapsed, and returns the last result. */

@@ -116,7 +116,7 @@ final class TestMember implements MetadataLog.Listener {
     }
 
     void addBrokerPosition(Position brokerPosition) {
-        controllerLoop.execute(() -> log.addBrokerPosition(1, brokerPosition));
+        controllerLoop.execute(() -> log.addBrokerReport(new MetadataLog.BrokerReport(1, 0, 0, brokerPosition)));
     }
 
     void requestStop() {

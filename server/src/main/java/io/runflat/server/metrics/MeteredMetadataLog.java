@@ -2,6 +2,7 @@ package io.runflat.server.metrics;
 
 import io.runflat.common.Clock;
 import io.runflat.common.LatencyHistogram;
+import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.log.MetadataLog.Position;
 import java.util.Map;
@@ -81,8 +82,13 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     }
 
     @Override
-    public void addBrokerPosition(int brokerId, Position position) {
-        delegate.addBrokerPosition(brokerId, position);
+    public void addBrokerReport(BrokerReport report) {
+        delegate.addBrokerReport(report);
+    }
+
+    @Override
+    public void publishSummary(LogSummary summary) {
+        delegate.publishSummary(summary);
     }
 
     @Override

@@ -184,7 +184,7 @@ public final class SimulatedQuorum {
 
         /** The committed sequence is global here, so no member can start with an old copy of it. */
         @Override
-        public void addBrokerPosition(int brokerId, Position position) {}
+        public void addBrokerReport(BrokerReport report) {}
 
         @Override
         public void close() {

@@ -1,0 +1,68 @@
+package io.runflat.controller;
+
+import io.runflat.common.Clock;
+import io.runflat.controller.log.MetadataWriter;
+import io.runflat.controller.log.VersionStamp;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the metadata that brokers report with a leader's log. Belongs to the controller's loop. */
+final class BrokerHistories {
+    /** A broker that is connected reports every 200 ms. */
+    private static final long REPORT_EXPIRY_MS = 3_000;
+
+    private record Report(List<VersionStamp> stamps, long receiveTimeMs) {}
+
+    private final Clock clock;
+    private final Map<Integer, Report> reportsByBroker = new TreeMap<>();
+    private long highestVersion;
+
+    BrokerHistories(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Returns whether the sender of {@code heartbeat} has applied an entry that is not in the log of {@code writer}. */
+    static boolean hasMissingEntries(Heartbeat heartbeat, MetadataWriter writer) {
+        return heartbeat.knownVersion() > writer.getAppendedVersion()
+                || (heartbeat.history() != null
+                        && !heartbeat.history().stamps().stream().allMatch(writer::containsStamp));
+    }
+
+    void addHeartbeat(Heartbeat heartbeat) {
+        highestVersion = Math.max(highestVersion, heartbeat.knownVersion());
+        if (heartbeat.history() != null) {
+            reportsByBroker.put(
+                    heartbeat.history().brokerId(),
+                    new Report(heartbeat.history().stamps(), clock.getMonotonicMs()));
+        }
+    }
+
+    /**
+     * Returns why the leader must not decide, or null. It must not while a broker that it regards as unfenced reports an
+     * entry that it lacks: it would give that broker's partitions to replicas that may be behind. Below cluster version 3,
+     * any higher version stops it for good, since nobody could tell the versions that it would repeat from the lost ones.
+     */
+    @Nullable
+    String findStopReason(MetadataWriter writer) {
+        if (writer.getState().getClusterVersion() < ClusterVersion.CONFIRMED_DECISIONS
+                && highestVersion > writer.getAppendedVersion()) {
+            return "a broker has metadata version " + highestVersion;
+        }
+        long nowMs = clock.getMonotonicMs();
+        reportsByBroker.values().removeIf(report -> nowMs - report.receiveTimeMs() >= REPORT_EXPIRY_MS);
+        for (Map.Entry<Integer, Report> entry : reportsByBroker.entrySet()) {
+            BrokerInfo broker = writer.getState().findBroker(entry.getKey());
+            for (VersionStamp stamp : entry.getValue().stamps()) {
+                if (broker != null && !broker.fenced() && !writer.containsStamp(stamp)) {
+                    return "broker " + broker.id() + " has metadata version " + stamp.version();
+                }
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,35 @@
+package io.runflat.controller;
+
+import static io.runflat.controller.TestCluster.FIRST_CONTROLLER;
+import static io.runflat.controller.TestCluster.SECOND_CONTROLLER;
+import static io.runflat.controller.TestCluster.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Endpoint;
+import io.runflat.controller.client.ClusterObserver;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.testkit.SimulatedProcess;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ControllerAddressTest {
+    private final TestCluster cluster = new TestCluster(1);
+
+    @Test
+    void findsActiveControllerWhoseFormerAddressBelongsToAnother() {
+        SortedMap<Integer, Endpoint> outdatedVoters = new TreeMap<>(VOTERS);
+        outdatedVoters.put(FIRST_CONTROLLER, VOTERS.get(SECOND_CONTROLLER));
+        SimulatedProcess process = cluster.scheduler.createProcess("observer");
+        ClusterObserver observer = new ClusterObserver(
+                outdatedVoters,
+                process.createLoop("main"),
+                cluster.network.createTransport(process, new Endpoint("observer", 1)));
+
+        observer.getClient().start();
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(observer.getClient().getActiveControllerId()).isEqualTo(FIRST_CONTROLLER);
+        assertThat(observer.findStatus(FIRST_CONTROLLER).role()).isEqualTo(ControllerStatus.Role.ACTIVE);
+    }
+}

@@ -1,0 +1,122 @@
+package io.runflat.controller;
+
+import static io.runflat.controller.TestCluster.FIRST_CONTROLLER;
+import static io.runflat.controller.TestCluster.SECOND_CONTROLLER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.Endpoint;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.log.VersionStamp;
+import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.controller.protocol.Heartbeat;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.testkit.fuzz.RawPeer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Controllers that continue from an old copy of their log, and brokers that have applied more. */
+class DivergedHistoryTest {
+    private final TestCluster cluster = new TestCluster(3);
+
+    @Test
+    void startingBrokerReportsItsStoredVersionWhileNoControllerIsActive() {
+        ClusterImage image = cluster.getImage();
+        cluster.getBroker(1).process.crash();
+        cluster.log.electLeader(MetadataLog.NO_LEADER);
+        cluster.log.getMember(SECOND_CONTROLLER).reports.clear();
+
+        cluster.startBroker(1, cluster.getBroker(1).directory.createCopy());
+        cluster.scheduler.runForMs(500);
+
+        assertThat(cluster.log.getMember(SECOND_CONTROLLER).reports.get(1))
+                .isEqualTo(new MetadataLog.BrokerReport(
+                        1, image.formationId(), image.version(), MetadataLog.Position.NONE));
+    }
+
+    @Test
+    void startingBrokerRefusesRestoredControllersWhoseVersionHasCaughtUp() {
+        TestLog backup = copyLog();
+        cluster.createPartition("newer", 1, 2, 3);
+        long lostVersion = cluster.getImage().version();
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.getBroker(id).process.crash());
+        continueFrom(backup, lostVersion);
+
+        TestBroker broker =
+                cluster.startBroker(1, cluster.getBroker(1).directory.createCopy());
+        cluster.waitUntil(() -> broker.serving.isDone() || !broker.fatalErrors.isEmpty(), 20_000);
+
+        assertThat(broker.fatalErrors).singleElement().asString().contains("with entries that it lacks");
+        assertThat(broker.directory.started).isFalse();
+        assertThat(cluster.getController(FIRST_CONTROLLER).getStatus().role()).isEqualTo(ControllerStatus.Role.ACTIVE);
+    }
+
+    @Test
+    void runningBrokerAppliesNothingFromRestoredControllersWhoseVersionHasCaughtUp() {
+        TestLog backup = copyLog();
+        cluster.createPartition("newer", 1, 2, 3);
+        ClusterImage image = cluster.getBroker(1).lifecycle.getImage();
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.getBroker(id).process.pause());
+        continueFrom(backup, image.version());
+
+        cluster.getBroker(1).process.resume();
+        cluster.scheduler.runForMs(10_000);
+
+        assertThat(cluster.getBroker(1).lifecycle.getImage()).isEqualTo(image);
+        assertThat(cluster.getBroker(1).hasLease()).isFalse();
+        assertThat(cluster.getBroker(1).fatalErrors).isEmpty();
+    }
+
+    @Test
+    void brokerThatWasDownDuringManyTermsRejoins() {
+        cluster.crashBroker(1);
+        for (int count = 0; count < 1_100; count++) {
+            cluster.electController(FIRST_CONTROLLER);
+            cluster.scheduler.runForMs(1);
+            allocateProducerIds();
+        }
+
+        cluster.restartBroker(1);
+
+        assertThat(cluster.isFenced(1)).isFalse();
+    }
+
+    @Test
+    void oneHeartbeatWithUnknownMetadataStopsDecisionsOnlyBriefly() {
+        RawPeer peer = new RawPeer(cluster.scheduler, cluster.network, new Endpoint("peer", 1));
+        peer.connectIfClosed(TestCluster.VOTERS.get(FIRST_CONTROLLER), ControllerServices.HEARTBEATS);
+        Heartbeat.BrokerHistory history = new Heartbeat.BrokerHistory(1, List.of(new VersionStamp(1_000, 1)));
+        peer.sendMessage(
+                ControllerServices.HEARTBEATS,
+                Heartbeat.CODEC.encode(new Heartbeat(cluster.getImage().formationId(), 1_000, null, 0, history)));
+        Controller controller = cluster.getController(FIRST_CONTROLLER);
+
+        cluster.waitUntil(() -> controller.getStatus().role() == ControllerStatus.Role.OUTDATED, 100);
+        cluster.waitUntil(() -> controller.getStatus().role() == ControllerStatus.Role.ACTIVE, 300);
+
+        cluster.createPartition("later", 1, 2, 3);
+        assertThat(cluster.getBroker(1).lifecycle.getImage().topicsByName()).containsKey("later");
+    }
+
+    private TestLog copyLog() {
+        TestLog copy = new TestLog(cluster.scheduler);
+        copy.committed.addAll(cluster.log.committed);
+        copy.electLeader(MetadataLog.NO_LEADER);
+        return copy;
+    }
+
+    private void continueFrom(TestLog backup, long lostVersion) {
+        cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
+        cluster.waitUntil(cluster.startBroker(4, cluster.createDirectory()).serving::isDone, 5_000);
+        cluster.createPartition("other", 4);
+        assertThat(cluster.getImage().version()).isGreaterThan(lostVersion);
+    }
+
+    private long allocateProducerIds() {
+        return cluster.send(
+                        new AllocateProducerIdsRequest(2, cluster.getBroker(2).getEpoch()))
+                .firstProducerId();
+    }
+}

@@ -1,0 +1,188 @@
+package io.runflat.integration;
+
+import static io.runflat.integration.ClusterRestartIT.BrokerState.RUNNING;
+import static io.runflat.integration.ClusterRestartIT.BrokerState.STARTING;
+import static io.runflat.integration.ClusterRestartIT.BrokerState.STOPPED;
+import static io.runflat.integration.ClusterRestartIT.ControllerState.DOWN;
+import static io.runflat.integration.ClusterRestartIT.ControllerState.EMPTY;
+import static io.runflat.integration.ClusterRestartIT.ControllerState.INTACT;
+import static io.runflat.integration.ClusterRestartIT.ControllerState.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Kills all controllers, and restarts the cluster in a combination of disk and broker states. It must recover, or wait and
+ * log for what. Once every node is up, each topic must exist with its records.
+ */
+@Timeout(900)
+class ClusterRestartIT {
+    private static final long SEED = Long.getLong("runflat.restart.seed", 1);
+    private static final int RANDOM_ROUND_COUNT = Integer.getInteger("runflat.restart.rounds", 4);
+    private static final String BROKER_IS_AHEAD = "for a controller with metadata version";
+
+    enum ControllerState {
+        INTACT,
+        DOWN,
+        EMPTY,
+        OLD
+    }
+
+    enum BrokerState {
+        RUNNING,
+        STARTING,
+        STOPPED
+    }
+
+    /** The first controller is the last leader. It keeps its disk, so that some disk has every decision. */
+    private record Outage(List<ControllerState> controllers, List<BrokerState> brokers) {
+        static Outage createRandom(Random random) {
+            return new Outage(
+                    IntStream.of(2, 4, 4)
+                            .mapToObj(bound -> ControllerState.values()[random.nextInt(bound)])
+                            .toList(),
+                    random.ints(3, 0, 3)
+                            .mapToObj(index -> BrokerState.values()[index])
+                            .toList());
+        }
+
+        /** Returns a part of the expected log message, or null if the cluster must recover. */
+        String findWaitReason() {
+            int intactCount = Collections.frequency(controllers, INTACT) + Collections.frequency(controllers, OLD);
+            boolean areAllUp = !controllers.contains(DOWN);
+            int reportCount = brokers.size() - Collections.frequency(brokers, STOPPED);
+            if (areAllUp && intactCount >= 2) {
+                return null;
+            } else if (!areAllUp && intactCount < 2) {
+                return "for more controllers with an intact log";
+            } else if (reportCount > 0 && !controllers.contains(INTACT)) {
+                return BROKER_IS_AHEAD;
+            }
+            return reportCount >= 2 ? null : "reports from half of the 3 registered brokers";
+        }
+    }
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void recoversWithEveryDecisionOrStatesWhatItWaitsFor() throws Exception {
+        Random random = new Random(SEED);
+        List<Outage> outages = Stream.concat(
+                        Stream.of(
+                                new Outage(List.of(INTACT, INTACT, DOWN), List.of(STARTING, STARTING, STOPPED)),
+                                new Outage(List.of(DOWN, OLD, OLD), List.of(STARTING, STARTING, RUNNING)),
+                                new Outage(List.of(INTACT, EMPTY, EMPTY), List.of(STARTING, STARTING, STARTING))),
+                        Stream.generate(() -> Outage.createRandom(random)).limit(RANDOM_ROUND_COUNT))
+                .toList();
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 3))) {
+            List<CheckedTopic> topics = new ArrayList<>();
+            for (Outage outage : outages) {
+                System.out.println("Seed " + SEED + ": " + outage);
+                saveControllerDisks(cluster);
+                topics.add(new CheckedTopic(cluster, "topic-" + topics.size()));
+                topics.getLast().appendValues(20, 0);
+
+                checkRestart(cluster, outage, causeOutage(cluster, outage));
+
+                cluster.startAllNodes();
+                cluster.waitUntilServing(cluster.getControllerIds());
+                cluster.waitUntilServing(cluster.getBrokerIds());
+                new OperatorCommands(directory, cluster).waitUntilHealthy();
+                topics.forEach(CheckedTopic::assertLogHasAcknowledgedValues);
+            }
+        }
+    }
+
+    private void saveControllerDisks(LocalCluster cluster) throws Exception {
+        assertThat(Waits.waitUntil(
+                        JavaClients.TIMEOUT,
+                        () -> cluster.getControllerIds().stream()
+                                .map(id ->
+                                        cluster.getNode(id).getDataDirectory().resolve("raft/identity"))
+                                .allMatch(file -> file.toFile().exists())))
+                .as("every controller has caught up")
+                .isTrue();
+        for (int controllerId : cluster.getControllerIds()) {
+            cluster.pauseNode(controllerId);
+            cluster.saveDisk(controllerId);
+            cluster.resumeNode(controllerId);
+        }
+        new OperatorCommands(directory, cluster).waitUntilHealthy();
+    }
+
+    /** Returns the IDs of the nodes that start. */
+    private static List<Integer> causeOutage(LocalCluster cluster, Outage outage) throws Exception {
+        List<Integer> controllerIds = new ArrayList<>(cluster.getControllerIds());
+        try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+            int leaderId = admin.describeMetadataQuorum().quorumInfo().get().leaderId();
+            controllerIds.sort(Comparator.comparing(id -> id != leaderId));
+        }
+        cluster.killNodes(controllerIds);
+        List<Integer> startingIds = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            ControllerState controller = outage.controllers().get(index);
+            if (controller == EMPTY) {
+                cluster.wipeDisk(controllerIds.get(index));
+            } else if (controller == OLD) {
+                cluster.restoreDisk(controllerIds.get(index));
+            }
+            if (controller != DOWN) {
+                startingIds.add(controllerIds.get(index));
+            }
+            int brokerId = cluster.getBrokerIds().get(index);
+            if (outage.brokers().get(index) != RUNNING) {
+                cluster.killNode(brokerId);
+            }
+            if (outage.brokers().get(index) == STARTING) {
+                startingIds.add(brokerId);
+            }
+        }
+        startingIds.forEach(cluster::launchNode);
+        return startingIds;
+    }
+
+    private static void checkRestart(LocalCluster cluster, Outage outage, List<Integer> startingIds) {
+        List<Integer> controllerIds = startingIds.stream()
+                .filter(cluster.getControllerIds()::contains)
+                .toList();
+        String waitReason = outage.findWaitReason();
+        if (waitReason == null) {
+            // The last entry before the outage may have reached only the leader and a disk that was then replaced.
+            boolean mayLackEntry = outage.controllers().getFirst() == DOWN
+                    && outage.controllers().contains(OLD);
+            assertThat(Waits.waitUntil(
+                            JavaClients.TIMEOUT,
+                            () -> startingIds.stream().allMatch(cluster::isServing)
+                                    || (mayLackEntry && hasLogged(cluster, controllerIds, BROKER_IS_AHEAD))))
+                    .as("recovery from %s", outage)
+                    .isTrue();
+        } else if (!controllerIds.isEmpty()) {
+            assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> hasLogged(cluster, controllerIds, waitReason)))
+                    .as("waiting %s after %s", waitReason, outage)
+                    .isTrue();
+            assertThat(startingIds).as("nodes after %s", outage).allMatch(cluster::isRunning);
+            assertThat(hasLogged(cluster, controllerIds, "Joining the quorum"))
+                    .as("a controller has joined after %s", outage)
+                    .isFalse();
+        }
+    }
+
+    private static boolean hasLogged(LocalCluster cluster, List<Integer> nodeIds, String text) {
+        return nodeIds.stream().anyMatch(nodeId -> cluster.readLog(nodeId).contains(text));
+    }
+}
