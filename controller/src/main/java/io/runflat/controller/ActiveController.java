@@ -1,6 +1,5 @@
 package io.runflat.controller;
 
-import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.admin.BrokerConfigControl;
@@ -48,8 +47,6 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -109,9 +106,7 @@ final class ActiveController {
                 new BrokerProber(transport, loop));
         this.responses = new PendingResponses(writer, brokers::getLowestAppliedVersion);
         this.registrations = new BrokerRegistrations(writer, brokers, partitions);
-        SortedMap<Integer, Endpoint> otherVoters = new TreeMap<>(config.voters());
-        otherVoters.remove(config.nodeId());
-        this.clusterVersion = new ClusterVersionControl(otherVoters, writer, transport, loop);
+        this.clusterVersion = new ClusterVersionControl(config.nodeId(), config.voters(), writer, transport, loop);
         this.proposals = new IsrProposals(state, partitions);
         this.recoveries = new RecoveryElections(config.recoveryWaitMs(), state, partitions);
         this.preferredElections = new PreferredElections(

@@ -56,6 +56,17 @@ class ClusterVersionTest {
     }
 
     @Test
+    void probesAMovedControllerAtItsNewAddress() {
+        cluster.configuredVoters.put(TestCluster.SECOND_CONTROLLER, new Endpoint("former-address", 9093));
+        cluster.electController(1003);
+        cluster.oldEndpoints.clear();
+        assertVersionStays();
+
+        cluster.configuredVoters.putAll(TestCluster.VOTERS);
+        cluster.waitUntil(() -> cluster.getImage().clusterVersion() == ClusterVersion.LATEST, 7_000);
+    }
+
+    @Test
     void stoppedBrokerKeepsTheVersionAndGetsNoSubstitute() {
         PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
         cluster.crashBroker(3);

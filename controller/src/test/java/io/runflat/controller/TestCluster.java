@@ -49,6 +49,9 @@ final class TestCluster {
             1003,
             new Endpoint("controller-3", 9093)));
 
+    /** The addresses that the running controllers read. */
+    final SortedMap<Integer, Endpoint> configuredVoters = new TreeMap<>(VOTERS);
+
     final SimulationScheduler scheduler = new SimulationScheduler(1);
     final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
@@ -104,7 +107,7 @@ final class TestCluster {
                     new ControllerConfig(
                             nodeId,
                             clusterId,
-                            VOTERS,
+                            configuredVoters,
                             ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
                             ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
                             ControllerConfig.DEFAULT_PLACEMENT_WIDTH,

@@ -214,6 +214,23 @@ class AdminTest {
                 .contains(new ElectLeadersRequest.Target(new PartitionId(topic.id(), 1), TestBroker.LEADER_EPOCH));
     }
 
+    @Test
+    void electsAllPartitionsOfATopicThatTheRequestRepeats() {
+        ElectLeadersRequestData request = new ElectLeadersRequestData();
+        for (int index : List.of(0, 1)) {
+            request.topicPartitions()
+                    .add(new ElectLeadersRequestData.TopicPartitions()
+                            .setTopic("events")
+                            .setPartitions(List.of(index)));
+        }
+
+        client.callApi(request, 2, ElectLeadersResponseData.class);
+
+        assertThat(((ElectLeadersRequest) broker.adminRequests.getFirst()).targets())
+                .extracting(target -> target.partitionId().index())
+                .containsExactly(0, 1);
+    }
+
     private Errors alterSetting(ConfigResource.Type type, String name, byte operation) {
         var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
                 .setResourceType(type.id())

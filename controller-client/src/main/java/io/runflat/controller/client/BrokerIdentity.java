@@ -31,16 +31,4 @@ public record BrokerIdentity(
             int shardCount) {
         this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, null, null);
     }
-
-    /** For a broker that does not report its topic defaults. */
-    public BrokerIdentity(
-            int brokerId,
-            String clusterId,
-            @Nullable String rack,
-            Map<String, Endpoint> listeners,
-            Endpoint internalEndpoint,
-            int shardCount,
-            @Nullable Long heapBytes) {
-        this(brokerId, clusterId, rack, listeners, internalEndpoint, shardCount, heapBytes, null);
-    }
 }

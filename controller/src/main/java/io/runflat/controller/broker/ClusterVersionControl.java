@@ -37,7 +37,8 @@ public final class ClusterVersionControl {
 
     private record Incarnation(int brokerId, long epoch) {}
 
-    private final Map<Integer, Endpoint> otherVoters;
+    private final int localNodeId;
+    private final Map<Integer, Endpoint> voters;
     private final MetadataWriter writer;
     private final MetadataState state;
     private final Transport transport;
@@ -48,9 +49,15 @@ public final class ClusterVersionControl {
     private long stepAgeMs;
     private @Nullable Node lastBlockingNode;
 
+    /** Each round reads {@code voters} again, because an operator may move a controller. */
     public ClusterVersionControl(
-            Map<Integer, Endpoint> otherVoters, MetadataWriter writer, Transport transport, EventLoop loop) {
-        this.otherVoters = otherVoters;
+            int localNodeId,
+            Map<Integer, Endpoint> voters,
+            MetadataWriter writer,
+            Transport transport,
+            EventLoop loop) {
+        this.localNodeId = localNodeId;
+        this.voters = voters;
         this.writer = writer;
         this.state = writer.getState();
         this.transport = transport;
@@ -78,8 +85,11 @@ public final class ClusterVersionControl {
 
     private void startRound() {
         probedIncarnations = listIncarnations();
-        otherVoters.forEach(
-                (nodeId, endpoint) -> remainingNodes.add(new Node(nodeId, endpoint, ControllerServices.HEARTBEATS)));
+        voters.forEach((nodeId, endpoint) -> {
+            if (nodeId != localNodeId) {
+                remainingNodes.add(new Node(nodeId, endpoint, ControllerServices.HEARTBEATS));
+            }
+        });
         for (BrokerInfo broker : state.getBrokers()) {
             remainingNodes.add(new Node(broker.id(), broker.internalEndpoint(), ControllerServices.PROBES));
         }

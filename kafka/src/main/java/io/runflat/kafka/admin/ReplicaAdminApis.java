@@ -15,6 +15,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Shards;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,7 @@ public final class ReplicaAdminApis implements ApiFamily {
         }
         Map<String, List<Integer>> selection = allPartitions ? selectAllPartitions(image) : new LinkedHashMap<>();
         if (!allPartitions) {
-            request.topicPartitions().forEach(topic -> selection.put(topic.topic(), topic.partitions()));
+            request.topicPartitions().forEach(topic -> addSelection(selection, topic.topic(), topic.partitions()));
         }
         var batch = new ControllerBatch<ElectLeadersRequest.Target, ElectLeadersRequest.Result>(
                 controller, context, request.timeoutMs());
@@ -105,6 +106,11 @@ public final class ReplicaAdminApis implements ApiFamily {
                     }
                     context.sendResponse(response);
                 });
+    }
+
+    /** librdkafka repeats a topic whose partitions are not adjacent in the caller's list. */
+    private static void addSelection(Map<String, List<Integer>> selection, String topicName, List<Integer> indexes) {
+        selection.computeIfAbsent(topicName, _ -> new ArrayList<>()).addAll(indexes);
     }
 
     private static ReplicaElectionResult addElections(
@@ -166,7 +172,7 @@ public final class ReplicaAdminApis implements ApiFamily {
         Map<String, List<Integer>> selection =
                 request.topics() == null ? selectAllPartitions(image) : new LinkedHashMap<>();
         if (request.topics() != null) {
-            request.topics().forEach(topic -> selection.put(topic.name(), topic.partitionIndexes()));
+            request.topics().forEach(topic -> addSelection(selection, topic.name(), topic.partitionIndexes()));
         }
         var response = new ListPartitionReassignmentsResponseData().setErrorMessage(null);
         selection.forEach((name, indexes) -> {

@@ -1,0 +1,97 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.TopicId;
+import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicDefaults;
+import io.runflat.metadata.TopicSetting;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The brokers' files change after a topic was created. */
+class BrokerDefaultsTest {
+    private static final Map<String, String> INITIAL_DEFAULTS = Map.of(
+            "retention.ms", "5000",
+            "retention.bytes", "5000",
+            "delete.retention.ms", "5000",
+            "min.compaction.lag.ms", "5000",
+            "segment.ms", "5000");
+
+    private final TestCluster cluster = new TestCluster(
+            2, new SubstituteConfig(false, 0, 0), _ -> null, created -> created.brokerTopicDefaults = INITIAL_DEFAULTS);
+    private final TopicId topicId = createTopic("topic", Map.of());
+
+    @ParameterizedTest
+    @CsvSource({
+        "RETENTION_MS, -1, -1",
+        "RETENTION_MS, 9000, 9000",
+        "RETENTION_MS, 1000, 5000",
+        "RETENTION_BYTES, -1, -1",
+        "DELETE_RETENTION_MS, 9000, 9000",
+        "MIN_COMPACTION_LAG_MS, 9000, 9000",
+        "SEGMENT_MS, 9000, 5000"
+    })
+    void deletesNoEarlierThanAnyBrokersDefault(TopicSetting setting, String newDefault, String expectedValue) {
+        restartBroker(1, Map.of(setting.getName(), newDefault));
+
+        TopicConfig applied =
+                cluster.getBroker(1).lifecycle.getImage().topics().get(topicId).config();
+        assertThat(applied.getValue(setting)).isEqualTo(expectedValue);
+        assertThat(getConfig(createTopic("later", Map.of())).getValue(setting)).isEqualTo(expectedValue);
+    }
+
+    @Test
+    void keepsAnOverride() {
+        TopicId overriddenId = createTopic("overridden", Map.of("retention.ms", "1000"));
+        restartBroker(1, Map.of("retention.ms", "-1"));
+
+        assertThat(getConfig(overriddenId).retentionMs()).isEqualTo(1_000);
+    }
+
+    @Test
+    void followsALoweredDefaultDownToThatOfTheCreationOnceNoBrokerHasAHigherOne() {
+        restartBroker(1, Map.of("retention.ms", "-1"));
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        restartBroker(2, Map.of("retention.ms", "1000"));
+        assertThat(getConfig(topicId).retentionMs()).isEqualTo(-1);
+
+        restartBroker(1, Map.of("retention.ms", "1000"));
+        assertThat(getConfig(topicId).retentionMs()).isEqualTo(5_000);
+
+        cluster.send(TopicControlTest.createAlteration(topicId, new Change("retention.ms", Operation.DELETE, null)));
+        assertThat(getConfig(topicId).retentionMs()).isEqualTo(1_000);
+    }
+
+    @Test
+    void ignoresDefaultsThatThisReleaseDoesNotKnow() {
+        restartBroker(1, Map.of("later.setting", "1", "retention.bytes", "later-value", "retention.ms", "9000"));
+
+        assertThat(getConfig(topicId).retentionMs()).isEqualTo(9_000);
+    }
+
+    private void restartBroker(int brokerId, Map<String, String> defaults) {
+        cluster.brokerTopicDefaults = defaults;
+        cluster.restartBroker(brokerId);
+    }
+
+    private TopicId createTopic(String name, Map<String, String> overrides) {
+        var topic = new CreateTopicsRequest.Topic(name, 1, 2, List.of(), overrides);
+        return cluster.send(new CreateTopicsRequest(List.of(topic), new TopicDefaults(1, 2, INITIAL_DEFAULTS), false))
+                .results()
+                .getFirst()
+                .topic()
+                .topicId();
+    }
+
+    private TopicConfig getConfig(TopicId id) {
+        return cluster.getImage().topics().get(id).config();
+    }
+}
