@@ -87,6 +87,26 @@ class SecurityControlTest {
                 .containsExactly(Outcome.SUCCESS);
     }
 
+    @Test
+    void credentialGetsARevisionAboveThoseOfEarlierRequests() {
+        var first = new MetadataRecord.Credential(USER, CREDENTIAL);
+        var second =
+                new MetadataRecord.Credential(new ScramCredential.Key("alice", ScramMechanism.SHA_512), CREDENTIAL);
+
+        assertThat(alterCredentials(first, second)).containsExactly(0L, 0L);
+        assertThat(alterCredentials(second)).containsExactly(0L, 1L);
+        assertThat(alterCredentials(first)).containsExactly(2L, 1L);
+        assertThat(alterCredentials(first, second)).containsExactly(3L, 3L);
+    }
+
+    /** Returns the revisions of all credentials. */
+    private List<Long> alterCredentials(MetadataRecord.Credential... changes) {
+        cluster.send(new AlterCredentialsRequest(List.of(List.of(changes))));
+        return cluster.getImage().security().credentials().values().stream()
+                .map(ScramCredential::getRevision)
+                .toList();
+    }
+
     private static Acl createAcl(String topicName) {
         return new Acl(
                 new ResourcePattern(ResourceType.TOPIC, topicName, false), "User:alice", "*", AclOperation.READ, true);

@@ -177,18 +177,41 @@ class SaslTest {
 
     @Test
     void refusesToAuthenticateAgainAsAnotherUser() throws GeneralSecurityException {
-        byte[] salt = new byte[26];
-        byte[] saltedPassword = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-                .generateSecret(new PBEKeySpec("initial".toCharArray(), salt, 4096, 256))
-                .getEncoded();
         SecurityState state = new SecurityState();
         state.setCredential(
                 new ScramCredential.Key("alice", ScramMechanism.SHA_256),
-                ScramKeys.createCredential(ScramMechanism.SHA_256, 4096, salt, saltedPassword));
+                createCredential(ScramMechanism.SHA_256, "initial"));
         broker.securityImage = state.createImage();
         assertThat(logIn(client, "alice").errorCode()).isZero();
         assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
         assertThat(client.isClosedWithin(10)).isTrue();
+    }
+
+    @Test
+    void plainChecksThePasswordThatWasSetLast() throws GeneralSecurityException {
+        ScramCredential older = createCredential(ScramMechanism.SHA_256, "initial");
+        SecurityState state = new SecurityState();
+        state.setCredential(new ScramCredential.Key("alice", ScramMechanism.SHA_256), older);
+        state.setCredential(
+                new ScramCredential.Key("alice", ScramMechanism.SHA_512),
+                createCredential(ScramMechanism.SHA_512, "changed").withRevisionAfter(older));
+        broker.securityImage = state.createImage();
+
+        selectMechanism(client, "PLAIN");
+        assertThat(client.callApi(createToken("\0alice\0changed"), 2, SaslAuthenticateResponseData.class)
+                        .errorCode())
+                .isZero();
+        assertThat(logIn(client, "alice").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+    }
+
+    private static ScramCredential createCredential(ScramMechanism mechanism, String password)
+            throws GeneralSecurityException {
+        byte[] salt = new byte[26];
+        int bitCount = mechanism.getDigestBitCount();
+        byte[] saltedPassword = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA" + bitCount)
+                .generateSecret(new PBEKeySpec(password.toCharArray(), salt, 4096, bitCount))
+                .getEncoded();
+        return ScramKeys.createCredential(mechanism, 4096, salt, saltedPassword);
     }
 
     private static SaslAuthenticateResponseData logIn(TestClient client, String user) {

@@ -4,10 +4,15 @@ import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclSet;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
+import io.runflat.metadata.security.ScramMechanism;
 import io.runflat.metadata.security.SecurityImage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -68,6 +73,14 @@ public final class SecurityState {
 
     public SortedSet<Acl> getAcls() {
         return Collections.unmodifiableSortedSet(acls);
+    }
+
+    /** Returns the user's credential with the highest revision. */
+    public Optional<ScramCredential> findNewestCredential(String user) {
+        return Arrays.stream(ScramMechanism.values())
+                .map(mechanism -> credentials.get(new ScramCredential.Key(user, mechanism)))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(ScramCredential::getRevision));
     }
 
     public Set<ScramCredential.Key> getCredentialKeys() {

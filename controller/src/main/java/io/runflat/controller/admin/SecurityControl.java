@@ -90,8 +90,20 @@ public final class SecurityControl {
                             "User " + key.user() + " has no " + key.mechanism().getSaslName() + " credential");
                 }
             }
-            changes.forEach(writer::writeRecord);
+            changes.stream().map(this::assignRevision).toList().forEach(writer::writeRecord);
         });
+    }
+
+    /** PLAIN checks a user's newest credential. Those of one request are equally new. */
+    private MetadataRecord.Credential assignRevision(MetadataRecord.Credential change) {
+        ScramCredential credential = change.credential();
+        return credential == null
+                ? change
+                : new MetadataRecord.Credential(
+                        change.key(),
+                        state.findNewestCredential(change.key().user())
+                                .map(credential::withRevisionAfter)
+                                .orElse(credential));
     }
 
     public Outcome.Response alterQuotas(AlterQuotasRequest request, ClusterCapacity capacity) {

@@ -7,6 +7,7 @@ import io.runflat.metadata.security.ScramCredential;
 import io.runflat.metadata.security.ScramMechanism;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,9 +39,13 @@ record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bo
         return Objects.requireNonNullElse(findStoredCredential(user, mechanism), decoy);
     }
 
+    /** Returns the mechanism of the user's newest credential, and the first of several that are equally new. */
     Optional<ScramMechanism> findStoredMechanism(String user) {
         return Arrays.stream(ScramMechanism.values())
                 .filter(mechanism -> findStoredCredential(user, mechanism) != null)
+                .sorted(Comparator.comparingLong(
+                        mechanism -> -Objects.requireNonNull(findStoredCredential(user, mechanism))
+                                .getRevision()))
                 .findFirst();
     }
 

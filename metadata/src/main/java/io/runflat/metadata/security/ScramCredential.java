@@ -1,11 +1,34 @@
 package io.runflat.metadata.security;
 
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
-/** What RFC 5802 lets a server store. It verifies a password but does not suffice to log in. */
-public record ScramCredential(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+/**
+ * What RFC 5802 lets a server store. It verifies a password but does not suffice to log in.
+ *
+ * @param revision above that of the user's older credentials; null counts as 0
+ */
+public record ScramCredential(
+        int iterationCount,
+        byte[] salt,
+        byte[] storedKey,
+        byte[] serverKey,
+        @Nullable Long revision) {
     public static final int MIN_ITERATION_COUNT = 4096;
     public static final int MAX_ITERATION_COUNT = 16_384;
+
+    public ScramCredential(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+        this(iterationCount, salt, storedKey, serverKey, null);
+    }
+
+    public long getRevision() {
+        return revision == null ? 0 : revision;
+    }
+
+    /** Returns this credential with a revision above that of {@code older}. */
+    public ScramCredential withRevisionAfter(ScramCredential older) {
+        return new ScramCredential(iterationCount, salt, storedKey, serverKey, older.getRevision() + 1);
+    }
 
     /** A user has at most one credential per mechanism. */
     public record Key(String user, ScramMechanism mechanism) implements Comparable<Key> {
