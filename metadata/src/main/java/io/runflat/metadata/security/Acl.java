@@ -13,7 +13,7 @@ public record Acl(ResourcePattern pattern, String principal, String host, AclOpe
     public static final String WILDCARD = "*";
     public static final String USER_PREFIX = "User:";
 
-    private static final String ANY_USER = USER_PREFIX + WILDCARD;
+    static final String ANY_USER = USER_PREFIX + WILDCARD;
     private static final Comparator<Acl> ORDER = Comparator.comparing(Acl::pattern)
             .thenComparing(Acl::principal)
             .thenComparing(Acl::host)

@@ -1,28 +1,43 @@
 package io.runflat.metadata.security;
 
-import java.util.ArrayList;
+import io.runflat.metadata.security.PatternRules.Grants;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The ACLs of a cluster, indexed so that a decision costs one lookup per distinct prefix length. Immutable. */
+/** The ACLs of a cluster, indexed so that a decision visits only the client's ACLs on the matching patterns. Immutable. */
 public final class AclSet {
     public static final AclSet EMPTY = new AclSet(List.of());
 
     private final List<Acl> acls;
-    private final Map<ResourcePattern, List<Acl>> aclsByPattern;
-    private final int[] prefixLengths;
+    private final Object version = new Object();
+    private final Map<ResourcePattern, PatternRules> literalRules = new HashMap<>();
+    private final Map<ResourceType, NavigableMap<String, PatternRules>> prefixedRules =
+            new EnumMap<>(ResourceType.class);
+    private final Map<String, List<Acl>> topicGrantsByPrincipal;
 
     public AclSet(Collection<Acl> acls) {
         this.acls = List.copyOf(acls);
-        this.aclsByPattern = acls.stream().collect(Collectors.groupingBy(Acl::pattern));
-        this.prefixLengths = acls.stream()
-                .filter(acl -> acl.pattern().prefixed())
-                .mapToInt(acl -> acl.pattern().name().length())
-                .distinct()
-                .toArray();
+        // In sorted order, a prefix precedes its extensions.
+        acls.stream()
+                .collect(Collectors.groupingBy(Acl::pattern, TreeMap::new, Collectors.toList()))
+                .forEach(this::addPattern);
+        this.topicGrantsByPrincipal = acls.stream()
+                .filter(acl -> acl.allowed() && acl.pattern().type() == ResourceType.TOPIC)
+                .collect(Collectors.groupingBy(Acl::principal));
+    }
+
+    /** Identifies this instance without retaining its ACLs. */
+    public Object getVersion() {
+        return version;
     }
 
     public List<Acl> getAcls() {
@@ -36,32 +51,30 @@ public final class AclSet {
      */
     public int computeAllowedOperations(
             String principal, String host, ResourceType type, String name, boolean allowIfNoAcl) {
-        List<Acl> candidates = new ArrayList<>(getPatternAcls(type, name, false));
-        candidates.addAll(getPatternAcls(type, ResourcePattern.WILDCARD_NAME, false));
-        for (int length : prefixLengths) {
-            if (length <= name.length()) {
-                candidates.addAll(getPatternAcls(type, name.substring(0, length), true));
+        @Nullable
+        PatternRules[] matches = {
+            literalRules.get(new ResourcePattern(type, name, false)),
+            literalRules.get(new ResourcePattern(type, ResourcePattern.WILDCARD_NAME, false)),
+            findLongestPrefix(type, name)
+        };
+        boolean hasAcl = false;
+        Grants grants = Grants.NONE;
+        for (PatternRules rules : matches) {
+            if (rules != null) {
+                hasAcl = true;
+                grants = grants.addGrants(rules.computeGrants(principal, host));
             }
         }
-        int allowedSet = candidates.isEmpty() && allowIfNoAcl ? ~0 : 0;
-        int deniedSet = 0;
-        for (Acl acl : candidates) {
-            if (acl.matchesClient(principal, host)) {
-                allowedSet |= acl.allowed() ? acl.operation().getAllowedSet() : 0;
-                deniedSet |= acl.allowed() ? 0 : acl.operation().getDeniedSet();
-            }
-        }
-        return allowedSet & ~deniedSet;
+        return !hasAcl && allowIfNoAcl ? ~0 : grants.allowedSet() & ~grants.deniedSet();
     }
 
     /** Returns whether {@code operation} is allowed on at least one topic name, which need not exist. */
     public boolean isAllowedOnAnyTopic(String principal, String host, AclOperation operation, boolean allowIfNoAcl) {
         // No literal ACL is expected for a name that ends in NUL, so it represents the rest of a prefix's names.
         String suffix = "\0";
-        Stream<String> allowedNames = acls.stream()
-                .filter(acl -> acl.allowed()
-                        && acl.pattern().type() == ResourceType.TOPIC
-                        && acl.matchesClient(principal, host))
+        Stream<String> allowedNames = Stream.of(principal, Acl.ANY_USER)
+                .flatMap(grantee -> topicGrantsByPrincipal.getOrDefault(grantee, List.of()).stream())
+                .filter(acl -> acl.matchesClient(principal, host))
                 .map(acl -> acl.pattern().name() + (acl.pattern().prefixed() ? suffix : ""));
         return Stream.concat(Stream.of(suffix), allowedNames)
                 .anyMatch(name -> (computeAllowedOperations(principal, host, ResourceType.TOPIC, name, allowIfNoAcl)
@@ -79,7 +92,21 @@ public final class AclSet {
         return acls.hashCode();
     }
 
-    private List<Acl> getPatternAcls(ResourceType type, String name, boolean prefixed) {
-        return aclsByPattern.getOrDefault(new ResourcePattern(type, name, prefixed), List.of());
+    private void addPattern(ResourcePattern pattern, List<Acl> patternAcls) {
+        String name = pattern.name();
+        if (pattern.prefixed()) {
+            PatternRules rules = new PatternRules(name, patternAcls, findLongestPrefix(pattern.type(), name));
+            prefixedRules.computeIfAbsent(pattern.type(), _ -> new TreeMap<>()).put(name, rules);
+        } else {
+            literalRules.put(pattern, new PatternRules(name, patternAcls, null));
+        }
+    }
+
+    /** Every prefix of {@code name} is also a prefix of the greatest pattern that is not above {@code name}. */
+    private @Nullable PatternRules findLongestPrefix(ResourceType type, String name) {
+        Map.Entry<String, PatternRules> floor = prefixedRules
+                .getOrDefault(type, Collections.emptyNavigableMap())
+                .floorEntry(name);
+        return floor == null ? null : floor.getValue().findLongestPrefix(name);
     }
 }

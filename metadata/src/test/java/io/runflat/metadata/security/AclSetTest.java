@@ -6,8 +6,12 @@ import static io.runflat.metadata.security.AclOperation.READ;
 import static io.runflat.metadata.security.AclOperation.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +72,64 @@ class AclSetTest {
         }
         AclFilter filter = new AclFilter(ResourceType.TOPIC, "orders", patternType, null, null, null, null);
         assertThat(acls).filteredOn(filter::matchesAcl).hasSize(expectedCount);
+    }
+
+    @Test
+    void indexAgreesWithAScanOfAllAcls() {
+        Random random = new Random(1);
+        List<String> principals = List.of(ALICE, "User:*", "User:bob");
+        List<String> hosts = List.of(HOST, "*", "127.0.0.2");
+        for (int round = 0; round < 300; round++) {
+            acls.clear();
+            for (int i = 0; i < 12; i++) {
+                addAcl(
+                        random.nextInt(40) == 0 ? "*" : createName(random),
+                        random.nextBoolean(),
+                        principals.get(random.nextInt(3)),
+                        hosts.get(random.nextInt(3)),
+                        List.of(READ, WRITE, DESCRIBE, ALL).get(random.nextInt(4)),
+                        random.nextInt(3) > 0);
+            }
+            for (int i = 0; i < 20; i++) {
+                String name = createName(random);
+                List<Acl> matches = acls.stream()
+                        .filter(acl -> acl.pattern().matchesName(name))
+                        .toList();
+                int allowedSet = matches.isEmpty() ? ~0 : 0;
+                int deniedSet = 0;
+                for (Acl acl : matches.stream()
+                        .filter(acl -> acl.matchesClient(ALICE, HOST))
+                        .toList()) {
+                    allowedSet |= acl.allowed() ? acl.operation().getAllowedSet() : 0;
+                    deniedSet |= acl.allowed() ? 0 : acl.operation().getDeniedSet();
+                }
+                assertThat(computeOperations(name, true))
+                        .as("%s under %s", name, acls)
+                        .isEqualTo(allowedSet & ~deniedSet);
+            }
+        }
+    }
+
+    @Test
+    void decisionDoesNotVisitTheAclsOfOtherPrincipals() {
+        for (int i = 0; i < 29_000; i++) {
+            addAcl("telemetry.", true, "User:truck-" + i, "*", WRITE, true);
+        }
+        AclSet set = new AclSet(acls);
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startNanos = threads.getCurrentThreadCpuTime();
+
+        for (int i = 0; i < 30_000; i++) {
+            assertThat(set.computeAllowedOperations(ALICE, HOST, ResourceType.TOPIC, "telemetry." + i, true))
+                    .isZero();
+        }
+
+        assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos))
+                .isLessThan(Duration.ofSeconds(2));
+    }
+
+    private static String createName(Random random) {
+        return Integer.toBinaryString(2 + random.nextInt(30)).substring(1);
     }
 
     private void addAcl(
