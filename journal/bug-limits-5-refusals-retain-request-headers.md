@@ -6,8 +6,8 @@
 
 **Cause.** `RefusalHistory` and `UnresolvedRefusals` kept the whole `ProduceOperation` to read its response time.
 
-**Fix.** They keep a `RequestTiming`, which has two times and a flag.
+**Fix.** They keep a `RequestTiming`, which has two times and a flag. The entries themselves, up to 1,024 per shard and connection, are charged to the new pool `refusals` and expire after 60 s.
 
-**Test.** `RetainedHeapTest.refusalsRetainNoRequestHeader`.
+**Test.** `RetainedHeapTest.refusalsRetainNoRequestHeader` and `refusalsAreChargedAndCloseConnectionsAtTheirLimit`.
 
-**Cost.** None measured.
+**Cost.** While that pool is exhausted, a connection that needs more than 16 entries is closed.

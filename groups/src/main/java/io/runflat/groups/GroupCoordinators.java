@@ -97,6 +97,11 @@ public final class GroupCoordinators {
                 error -> callback.accept(SyncResult.createFailure(error)));
     }
 
+    /** Runs {@code callback} once the caller's earlier requests for the group have taken effect, even if they still wait. */
+    public void runAfterRequests(String groupId, Runnable callback) {
+        routeRequest(groupId, _ -> callback.run(), _ -> callback.run());
+    }
+
     public void sendHeartbeat(String groupId, MemberIdentity member, int generation, Consumer<GroupError> callback) {
         submitMemberRequest(
                 groupId,

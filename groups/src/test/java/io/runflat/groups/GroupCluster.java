@@ -110,6 +110,10 @@ public final class GroupCluster {
         return brokers.get(brokerId);
     }
 
+    public SimulationScheduler getScheduler() {
+        return scheduler;
+    }
+
     public Shards getShards(int brokerId) {
         return shards.get(brokerId);
     }

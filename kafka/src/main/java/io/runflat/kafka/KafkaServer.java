@@ -102,8 +102,11 @@ public final class KafkaServer implements AutoCloseable {
                 environment.workerLoopFactory(),
                 Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_BULK_WORKER, 1, Integer.MAX_VALUE));
         this.limits = new ConnectionLimits(config.maxRequestBytes(), config.idleTimeoutMs(), memory, workers);
-        this.security =
-                new ClientSecurity(config.security(), shards::getImage, environment.nonceRandom(), new ByteQuotas());
+        this.security = new ClientSecurity(
+                config.security(),
+                shards::getImage,
+                environment.nonceRandom(),
+                new ByteQuotas(environment.heapBytes()));
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         ControllerChannel adminChannel = new ClientControllerChannel(controller);
         List<ApiFamily> apis = List.of(

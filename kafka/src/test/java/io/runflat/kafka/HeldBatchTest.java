@@ -4,9 +4,16 @@ import static io.runflat.kafka.TestBatches.createBatch;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.kafka.security.ConnectionCounter;
+import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.replication.PartitionError;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +77,30 @@ class HeldBatchTest extends ProduceFixture {
         partition.appendHeldBatches();
         broker.scheduler.runForMs(100);
         assertThat(client.channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void closedConnectionCountsUntilItsBatchesAreStored() {
+        var counter =
+                new ConnectionCounter(new SecurityConfig.Limits(1, 1, Map.of(), 1_000, 1_000, 0, 0), broker.process);
+        Consumer<Channel> initializer =
+                counter.limitInitializer(channel -> broker.server.acceptChannel(channel, "EXTERNAL", 0));
+        Supplier<EmbeddedChannel> connector = () -> {
+            EmbeddedChannel channel = new EmbeddedChannel();
+            initializer.accept(channel);
+            return channel;
+        };
+        partition.holdsBatches = true;
+        TestClient sender = new TestClient(connector.get(), broker.scheduler);
+        sendBatches(sender, 1);
+
+        sender.channel.finishAndReleaseAll();
+        broker.scheduler.runForMs(1_000);
+        assertThat(connector.get().isOpen()).isFalse();
+
+        partition.appendHeldBatches();
+        broker.scheduler.runForMs(100);
+        assertThat(connector.get().isOpen()).isTrue();
     }
 
     private void sendBatches(TestClient sender, int batchCount) {

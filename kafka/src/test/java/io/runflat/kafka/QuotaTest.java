@@ -17,6 +17,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QuotaTest {
     private static final int BYTES_PER_SECOND = 100_000;
@@ -78,6 +80,62 @@ class QuotaTest {
         }
 
         assertThat(broker.process.getMonotonicMs() - startMs + throttleTimeMs).isBetween(9_000L, 9_200L);
+    }
+
+    @Test
+    void newConsumerConnectionsShareTheRate() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.CONSUMER_BYTE_RATE, BYTES_PER_SECOND);
+        IntStream.range(0, 4).forEach(_ -> broker.getPartition(topic, 0).addBatch(createBatch(5 * BYTES_PER_SECOND)));
+        long startMs = broker.process.getMonotonicMs();
+
+        for (long offset = 0; offset < 4; offset++) {
+            TestClient client = broker.connectClient();
+            var request = createFetch(topic, createPosition(0, offset));
+            FetchResponseData response = client.callApi(request, 12, FetchResponseData.class);
+            if (offset > 0) {
+                assertThat(TestRequests.listOffsets(
+                                TestRequests.listPartitions(response).getFirst()))
+                        .isEmpty();
+                assertThat(response.throttleTimeMs()).isBetween(3_900, 5_100);
+                response = client.callApi(request, 12, FetchResponseData.class);
+            }
+            assertThat(TestRequests.listOffsets(
+                            TestRequests.listPartitions(response).getFirst()))
+                    .containsExactly(offset);
+            client.channel.finishAndReleaseAll();
+        }
+
+        assertThat(broker.process.getMonotonicMs() - startMs).isBetween(14_000L, 14_100L);
+    }
+
+    @Test
+    void newProducerConnectionWaitsForTheDeficit() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        produceBytes(broker.connectClient(), 5 * BYTES_PER_SECOND);
+        TestClient client = broker.connectClient();
+
+        client.sendRequest(createProduce(topic, createBatch(10)), 12);
+
+        assertThat(client.hasResponseWithin(3_900)).isFalse();
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(1);
+        assertThat(client.hasResponseWithin(200)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3", "1, 1"})
+    void closingAConnectionDoesNotEndItsMute(short acks, int expectedBatchCount) {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient client = broker.connectClient();
+        for (int i = 0; i < 3; i++) {
+            client.sendWithoutResponse(
+                    createProduce(topic, createBatch(3 * BYTES_PER_SECOND)).setAcks(acks), 12);
+        }
+        client.channel.finishAndReleaseAll();
+
+        broker.scheduler.runForMs(1_900);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(1);
+        broker.scheduler.runForMs(3_200);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(expectedBatchCount);
     }
 
     private void setQuota(Match userMatch, Match clientMatch, QuotaKey.Type type, long bytesPerSecond) {

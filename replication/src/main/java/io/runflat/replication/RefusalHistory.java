@@ -3,6 +3,7 @@ package io.runflat.replication;
 import io.runflat.common.PartitionId;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public final class RefusalHistory {
     /** A batch that is not retried within this time after its refusal counts as abandoned. */
     public static final long RETRY_TIMEOUT_MS = 2_000;
 
+    /** Far above any client's retry backoff. */
+    private static final long EXPIRY_MS = 60_000;
+
     public static final int MAX_REFUSAL_COUNT = 1_024;
 
     /** {@code attemptCount} and {@code firstTimeMs} describe the consecutive refusals in {@code leaderEpoch}. */
@@ -36,7 +40,27 @@ public final class RefusalHistory {
     private record Key(PartitionId partitionId, long producerId) {}
 
     /** In the order of their last attempts. */
-    private final SequencedMap<Key, Refusal> refusals = new LinkedHashMap<>();
+    private SequencedMap<Key, Refusal> refusals = new LinkedHashMap<>();
+
+    private final IntConsumer countListener;
+    private int reportedCount;
+
+    public RefusalHistory() {
+        this(_ -> {});
+    }
+
+    /** {@code countListener} receives each change of the number of refusals. */
+    public RefusalHistory(IntConsumer countListener) {
+        this.countListener = countListener;
+    }
+
+    /** Frees the refusals of batches that the client has long sent elsewhere or abandoned. */
+    public void removeExpired(AppendOrigin next) {
+        if (!refusals.isEmpty()) {
+            removeOlderThan(EXPIRY_MS, next);
+            reportCount();
+        }
+    }
 
     /** Records a retriable error, unless an earlier batch is still to be retried. */
     public void recordRefusal(PartitionId partitionId, BatchIdentity batch, int leaderEpoch, AppendOrigin origin) {
@@ -47,9 +71,7 @@ public final class RefusalHistory {
         }
         Refusal attempts = findAttempts(partitionId, batch, leaderEpoch);
         refusals.remove(key);
-        while (!refusals.isEmpty() && refusals.firstEntry().getValue().isOlderThan(RETRY_TIMEOUT_MS, origin)) {
-            refusals.pollFirstEntry();
-        }
+        removeOlderThan(RETRY_TIMEOUT_MS, origin);
         // Evicting a batch that is still retried would let none reach the required attempt count, so a full history
         // records no new batch.
         if (refusals.size() < MAX_REFUSAL_COUNT) {
@@ -57,6 +79,7 @@ public final class RefusalHistory {
             long firstTimeMs = attempts == null ? origin.arrivalTimeMs() : attempts.firstTimeMs;
             refusals.put(key, new Refusal(batch, leaderEpoch, attemptCount, firstTimeMs, origin.responseTimeMs()));
         }
+        reportCount();
     }
 
     /** Records a batch that failed its checksum. It may precede any batch of the partition, whatever its header says. */
@@ -64,6 +87,7 @@ public final class RefusalHistory {
         refusals.entrySet()
                 .removeIf(entry -> entry.getKey().partitionId.equals(partitionId)
                         && entry.getValue().batch.isIdempotent());
+        reportCount();
         if (!batch.isIdempotent()) {
             recordRefusal(partitionId, batch, NO_EPOCH, origin);
         }
@@ -73,6 +97,7 @@ public final class RefusalHistory {
     public void recordAcceptance(PartitionId partitionId, BatchIdentity batch) {
         if (!refusals.isEmpty()) {
             refusals.remove(new Key(partitionId, batch.producerId()));
+            reportCount();
         }
     }
 
@@ -96,6 +121,23 @@ public final class RefusalHistory {
                         && refusal.batch.compareSequence(batch.producerEpoch(), batch.baseSequence()) == 0
                 ? refusal
                 : null;
+    }
+
+    private void removeOlderThan(long ageMs, AppendOrigin next) {
+        while (!refusals.isEmpty() && refusals.firstEntry().getValue().isOlderThan(ageMs, next)) {
+            refusals.pollFirstEntry();
+        }
+    }
+
+    private void reportCount() {
+        if (refusals.size() != reportedCount) {
+            countListener.accept(refusals.size() - reportedCount);
+            reportedCount = refusals.size();
+            if (refusals.isEmpty()) {
+                // A table keeps its capacity.
+                refusals = new LinkedHashMap<>();
+            }
+        }
     }
 
     private static boolean precedes(Refusal refusal, BatchIdentity batch, AppendOrigin origin) {

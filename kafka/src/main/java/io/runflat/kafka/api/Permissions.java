@@ -18,20 +18,16 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.AclSet;
 import io.runflat.metadata.security.ResourcePattern;
 import io.runflat.metadata.security.ResourceType;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What one client may do under one version of the ACLs. A change of the ACLs gives a new instance. Thread-safe. */
+/** What one client may do under one version of the ACLs. It retains them, so it must not outlive a request. Immutable. */
 public final class Permissions {
     /** For a super user, and for everyone while authorization is off. */
     public static final Permissions UNRESTRICTED = new Permissions(null, "", "", false);
 
     private static final Logger LOG = LoggerFactory.getLogger(Permissions.class);
-    private static final int MAX_CACHED_TOPIC_COUNT = 1024;
-    private static final int MAX_CACHED_NAME_LENGTH = 249;
     private static final int TOPIC_OPERATIONS =
             AclOperation.encodeSet(READ, WRITE, CREATE, DELETE, ALTER, DESCRIBE, DESCRIBE_CONFIGS, ALTER_CONFIGS);
     private static final int GROUP_OPERATIONS =
@@ -47,15 +43,17 @@ public final class Permissions {
     private final String host;
     private final boolean allowIfNoAcl;
 
-    /** Makes the check of a Produce or Fetch request one lookup per topic. */
-    private final Map<String, Integer> topicOperations = new ConcurrentHashMap<>();
-
     /** A null {@code acls} allows everything. */
     public Permissions(@Nullable AclSet acls, String principal, String host, boolean allowIfNoAcl) {
         this.acls = acls;
         this.principal = principal;
         this.host = host;
         this.allowIfNoAcl = allowIfNoAcl;
+    }
+
+    /** A client's permissions are the same while this is equal. It retains no ACL. */
+    public Object getVersion() {
+        return acls == null ? UNRESTRICTED : acls.getVersion();
     }
 
     public Subject getSubject() {
@@ -110,17 +108,7 @@ public final class Permissions {
 
     /** In the format of the protocol's authorized operations, like the two methods below. */
     public int getTopicOperations(String topicName) {
-        if (acls == null) {
-            return TOPIC_OPERATIONS;
-        }
-        Integer operations = topicOperations.get(topicName);
-        if (operations == null) {
-            operations = computeOperations(ResourceType.TOPIC, topicName) & TOPIC_OPERATIONS;
-            if (topicOperations.size() < MAX_CACHED_TOPIC_COUNT && topicName.length() <= MAX_CACHED_NAME_LENGTH) {
-                topicOperations.put(topicName, operations);
-            }
-        }
-        return operations;
+        return computeOperations(ResourceType.TOPIC, topicName) & TOPIC_OPERATIONS;
     }
 
     public int getGroupOperations(String groupId) {

@@ -53,6 +53,12 @@ public interface RequestContext {
      */
     boolean tryReserveHeap(long byteCount);
 
+    /** For a request that waits without a timeout, once nothing retains its body uncharged. Discards the client ID. */
+    void releaseRequestHeap();
+
+    /** Runs {@code listener} if the connection closes before the response is written. Call it before completing, and once. */
+    void setCloseListener(Runnable listener);
+
     /** Sends the result of {@code builder}, which runs as a step: on a worker if the request or {@code itemCount} is large. */
     void buildResponse(int itemCount, Supplier<ApiMessage> builder);
 

@@ -2,6 +2,7 @@ package io.runflat.kafka.fetch;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.runflat.common.EventLoop;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -35,7 +36,9 @@ public final class FetchApi implements ApiFamily {
         if (!channel.hasAttr(FETCHER)) {
             ConnectionFetcher fetcher = new ConnectionFetcher(inFlight.getConnection(), brokerId, shards);
             channel.attr(FETCHER).set(fetcher);
-            channel.closeFuture().addListener(_ -> context.getLoop().execute(fetcher::closeSession));
+            // The listener must not retain the request.
+            EventLoop loop = context.getLoop();
+            channel.closeFuture().addListener(_ -> loop.execute(fetcher::closeSession));
         }
         channel.attr(FETCHER).get().handleRequest(request, inFlight);
     }

@@ -39,6 +39,10 @@ final class FetchOperation {
     private final RecordBuffer buffer;
     private final PartitionReader partitionReader;
     private final int minBytes;
+
+    /** Whether the response must have no records, because the client's quota has a deficit. */
+    private final boolean isThrottled;
+
     private int maxBytes;
     private boolean failed;
     private boolean limited;
@@ -50,7 +54,9 @@ final class FetchOperation {
             FetchSession session,
             FetchResponseBuilder response,
             ClientConnection connection,
-            MemoryBudget memory) {
+            MemoryBudget memory,
+            boolean isThrottled) {
+        this.isThrottled = isThrottled;
         this.session = session;
         this.readers = session.getReaders();
         this.response = response;
@@ -58,7 +64,7 @@ final class FetchOperation {
         this.memory = memory;
         this.buffer = new RecordBuffer(connection.getChannel().alloc(), memory);
         this.partitionReader = new PartitionReader(buffer, session.getRackRouter());
-        this.maxBytes = Math.clamp(data.maxBytes(), 0, MAX_RESPONSE_BYTES);
+        this.maxBytes = isThrottled ? 0 : Math.clamp(data.maxBytes(), 0, MAX_RESPONSE_BYTES);
         this.minBytes = Math.max(Math.min(data.minBytes(), maxBytes), 1);
         // Before the first pass, only unknown partitions have a result. An empty session has nothing to wait for.
         this.failed = !session.getVisitedPartitions().isEmpty()
@@ -149,7 +155,7 @@ final class FetchOperation {
 
     /** Each connection could otherwise exceed the exhausted pool by one batch of any size. */
     private boolean allowsOversizedBatch() {
-        return memory.getUsedBytes() < 2 * memory.getLimitBytes();
+        return !isThrottled && memory.getUsedBytes() < 2 * memory.getLimitBytes();
     }
 
     private boolean isComplete(Timeout reached) {

@@ -61,7 +61,7 @@ final class FetchResponseBuilder {
 
     private void encodeResponse(Collection<FetchSessionPartition> partitions, FetchSession session) {
         Permissions permissions = context.getPermissions();
-        boolean permissionsChanged = !permissions.equals(session.getPermissions());
+        boolean permissionsChanged = !session.wasCheckedAgainst(permissions);
         int recordBytes = 0;
         int smallRangeBytes = 0;
         for (FetchSessionPartition partition : partitions) {

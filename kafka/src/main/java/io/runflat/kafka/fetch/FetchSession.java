@@ -36,6 +36,9 @@ final class FetchSession {
     /** An estimate of the heap for one partition, without the topic name. */
     static final int PARTITION_HEAP_BYTES = 256;
 
+    /** The slots of a partition in the session's lists and tables, which keep their capacity after its removal. */
+    private static final int REMOVED_PARTITION_HEAP_BYTES = 48;
+
     private record Key(TopicReference topic, int index) {}
 
     private final Shards shards;
@@ -49,9 +52,10 @@ final class FetchSession {
     private List<FetchSessionPartition> visitedPartitions = new ArrayList<>();
 
     /** What the partitions were last checked against. */
-    private Permissions permissions = Permissions.UNRESTRICTED;
+    private Object permissionsVersion = Permissions.UNRESTRICTED.getVersion();
 
     private long requestNumber;
+    private int peakPartitionCount;
     private long heapBytes;
     private long chargedBytes;
 
@@ -103,8 +107,8 @@ final class FetchSession {
                 requestedCount, incremental && shards.hasLease() ? visitedPartitions.size() : partitions.size());
     }
 
-    Permissions getPermissions() {
-        return permissions;
+    boolean wasCheckedAgainst(Permissions permissions) {
+        return permissions.getVersion().equals(permissionsVersion);
     }
 
     int getFirstShardIndex() {
@@ -117,7 +121,7 @@ final class FetchSession {
     }
 
     /** Updates the partitions and submits those that need a read. An incremental request skips the idle ones. */
-    void applyRequest(FetchRequestData data, boolean incremental, ClusterImage image, Permissions latestPermissions) {
+    void applyRequest(FetchRequestData data, boolean incremental, ClusterImage image, Permissions permissions) {
         boolean hasLease = shards.hasLease();
         if (!hasLease) {
             // No listener runs if a leader is replaced without receiving the metadata, so a caught-up client would wait
@@ -125,8 +129,8 @@ final class FetchSession {
             CodeProbes.recordHit("kafka.fetch_without_lease");
             partitions.values().forEach(FetchSessionPartition::requireRead);
         }
-        boolean includesIdle = !hasLease || !latestPermissions.equals(permissions);
-        permissions = latestPermissions;
+        boolean includesIdle = !hasLease || !wasCheckedAgainst(permissions);
+        permissionsVersion = permissions.getVersion();
         requestNumber++;
         rackRouter.setClientRack(data.rackId());
         List<FetchSessionPartition> previouslyVisited = visitedPartitions;
@@ -137,15 +141,18 @@ final class FetchSession {
             TopicInfo topic = reference.findTopic(image);
             for (FetchPartition position : topicData.partitions()) {
                 FetchSessionPartition partition =
-                        resolvePartition(new Key(reference, position.partition()), topic, position);
+                        resolvePartition(new Key(reference, position.partition()), topic, position, permissions);
                 partition.setPosition(position);
-                requestedCount += submitPartition(partition, topic) ? 1 : 0;
+                requestedCount += submitPartition(partition, topic, permissions) ? 1 : 0;
             }
         }
         if (incremental) {
             removeForgottenPartitions(data);
             resubmitPartitions(
-                    includesIdle ? List.copyOf(partitions.values()) : previouslyVisited, includesIdle, image);
+                    includesIdle ? List.copyOf(partitions.values()) : previouslyVisited,
+                    includesIdle,
+                    image,
+                    permissions);
         } else if (requestedCount < partitions.size()) {
             List<FetchSessionPartition> omitted = partitions.values().stream()
                     .filter(partition -> partition.getRequestNumber() != requestNumber)
@@ -156,9 +163,12 @@ final class FetchSession {
 
     /** Runs on the connection's loop after {@link #applyRequest}. Returns whether that added more than it removed. */
     boolean updateMemoryCharge() {
-        boolean grown = heapBytes > chargedBytes;
-        memory.addBytes(heapBytes - chargedBytes);
-        chargedBytes = heapBytes;
+        long totalBytes = heapBytes
+                + (long) (peakPartitionCount - partitions.size()) * REMOVED_PARTITION_HEAP_BYTES
+                + ProtocolStrings.estimateHeapBytes(rackRouter.getClientRack());
+        boolean grown = totalBytes > chargedBytes;
+        memory.addBytes(totalBytes - chargedBytes);
+        chargedBytes = totalBytes;
         return grown;
     }
 
@@ -179,19 +189,24 @@ final class FetchSession {
     }
 
     /** Data that the client did not advance past, errors and unfinished reads are all tried again. */
-    private void resubmitPartitions(List<FetchSessionPartition> candidates, boolean includesIdle, ClusterImage image) {
+    private void resubmitPartitions(
+            List<FetchSessionPartition> candidates, boolean includesIdle, ClusterImage image, Permissions permissions) {
         for (FetchSessionPartition partition : candidates) {
             if (partition.getRequestNumber() != requestNumber
                     && !partition.isRemoved()
                     && (includesIdle || !partition.isIdle())) {
                 TopicInfo topic = partition.getTopic().findTopic(image);
-                submitPartition(resolvePartition(createKey(partition), topic, partition.getPosition()), topic);
+                submitPartition(
+                        resolvePartition(createKey(partition), topic, partition.getPosition(), permissions),
+                        topic,
+                        permissions);
             }
         }
     }
 
     /** Replaces the entry if its key now means another partition, as after a topic was created or recreated. */
-    private FetchSessionPartition resolvePartition(Key key, @Nullable TopicInfo topic, FetchPartition position) {
+    private FetchSessionPartition resolvePartition(
+            Key key, @Nullable TopicInfo topic, FetchPartition position, Permissions permissions) {
         PartitionId partitionId = topic != null && permissions.hasTopicOperation(AclOperation.READ, topic.name())
                 ? Partitions.findPartitionId(topic, key.index())
                 : null;
@@ -202,12 +217,14 @@ final class FetchSession {
         removePartition(key);
         partition = new FetchSessionPartition(key.topic(), partitionId, position);
         partitions.put(key, partition);
+        peakPartitionCount = Math.max(peakPartitionCount, partitions.size());
         heapBytes += estimateHeapBytes(key);
         return partition;
     }
 
     /** Returns false if this request has already submitted the partition. */
-    private boolean submitPartition(FetchSessionPartition partition, @Nullable TopicInfo topic) {
+    private boolean submitPartition(
+            FetchSessionPartition partition, @Nullable TopicInfo topic, Permissions permissions) {
         if (partition.getRequestNumber() == requestNumber) {
             return false;
         }

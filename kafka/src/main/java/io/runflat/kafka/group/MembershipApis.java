@@ -108,9 +108,13 @@ final class MembershipApis implements ApiFamily {
                 // librdkafka would repeat the join only after a second.
                 context.getClientSoftware() == ClientSoftware.JAVA,
                 version >= FIRST_JOIN_VERSION_WITH_SKIP_ASSIGNMENT);
+        HeldRequest held = HeldRequest.holdRequest(context);
         coordinators.joinGroup(
                 join,
-                result -> context.buildResponse(result.members().size(), () -> createJoinResponse(result, version)));
+                result -> held.completeRequest(pending ->
+                        pending.buildResponse(result.members().size(), () -> createJoinResponse(result, version))));
+        // What the group keeps of the request counts toward group.memory.bytes.
+        coordinators.runAfterRequests(request.groupId(), context::releaseRequestHeap);
     }
 
     private static JoinGroupResponseData createJoinResponse(JoinResult result, short version) {
@@ -141,7 +145,10 @@ final class MembershipApis implements ApiFamily {
                 request.protocolType(),
                 request.protocolName(),
                 assignments);
-        coordinators.syncGroup(sync, result -> context.sendResponse(createSyncResponse(result)));
+        HeldRequest held = HeldRequest.holdRequest(context);
+        coordinators.syncGroup(
+                sync, result -> held.completeRequest(pending -> pending.sendResponse(createSyncResponse(result))));
+        coordinators.runAfterRequests(request.groupId(), context::releaseRequestHeap);
     }
 
     private static SyncGroupResponseData createSyncResponse(SyncResult result) {

@@ -30,6 +30,8 @@ public final class ClientMemory {
         /** Heap: what fetch sessions keep between requests. */
         FETCH_SESSIONS,
 
+        /** Heap: the refused batches that connections remember, to keep the order of their retries. */
+        REFUSALS,
         /** Heap: the batches that timestamp lookups search. */
         LOOKUPS,
 
@@ -51,7 +53,7 @@ public final class ClientMemory {
             case REQUESTS -> config.requestMemoryBytes();
             case RESPONSES -> config.responseMemoryBytes();
             case OTHER_RESPONSES -> config.responseMemoryBytes() / 2;
-            case PRODUCE_HEAP, FETCH_HEAP, OTHER_HEAP, FETCH_SESSIONS -> heapBytes / 8;
+            case PRODUCE_HEAP, FETCH_HEAP, OTHER_HEAP, FETCH_SESSIONS, REFUSALS -> heapBytes / 8;
             case LOOKUPS, METADATA_CACHE -> heapBytes / 32;
         };
     }

@@ -13,7 +13,9 @@ import io.runflat.kafka.network.ClientMemory.Pool;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.transport.tls.TlsErrors;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +55,10 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private final Runnable turnTask = this::runTurn;
 
     private @Nullable ScheduledTask timeoutCheck;
+    private @Nullable ScheduledTask authenticationCheck;
+    private @Nullable ScheduledTask unmuteTask;
     private boolean started;
     private boolean memoryRetryScheduled;
-    private boolean unmuteScheduled;
     private boolean turnScheduled;
 
     public ConnectionHandler(ClientConnection connection, ApiRegistry registry, ConnectionPacer pacer) {
@@ -88,7 +91,8 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         timeouts.recordActivity();
         timeoutCheck = loop.schedulePeriodic(timeouts.getCheckIntervalMs(), this::checkTimeouts);
         if (!session.isAuthenticated()) {
-            loop.scheduleMs(session.getLimits().authenticationTimeoutMs(), this::checkAuthentication);
+            authenticationCheck =
+                    loop.scheduleMs(session.getLimits().authenticationTimeoutMs(), this::checkAuthentication);
         }
         resumeDispatching();
     }
@@ -222,10 +226,9 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             return responses.isEmpty() && responses.hasCapacity();
         }
         long muteNanos = session.getRemainingMuteNanos();
-        if (muteNanos > 0 && !unmuteScheduled) {
-            unmuteScheduled = true;
-            loop.scheduleNanos(muteNanos, () -> {
-                unmuteScheduled = false;
+        if (muteNanos > 0 && unmuteTask == null) {
+            unmuteTask = loop.scheduleNanos(muteNanos, () -> {
+                unmuteTask = null;
                 timeouts.recordActivity();
                 resumeDispatching();
             });
@@ -288,8 +291,10 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             // The broker delays the request, and closing would make the client repeat the batches that are in flight.
             timeouts.restartPartialFrameTimeout();
         }
-        String reason =
-                timeouts.findCloseReason(!responses.isEmpty() || !dispatcher.isIdle() || unmuteScheduled, responses);
+        String reason = timeouts.findCloseReason(
+                !responses.isEmpty() || !dispatcher.isIdle() || unmuteTask != null,
+                frames.getQueuedBytes() + dispatcher.getPendingBytes(),
+                responses);
         if (reason != null) {
             connection.closeChannel(reason);
         }
@@ -297,9 +302,10 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private void releaseResources() {
         pacer.cancelStart(startTask);
-        if (timeoutCheck != null) {
-            timeoutCheck.cancel();
-        }
+        // A timer would retain the closed connection.
+        Stream.of(timeoutCheck, authenticationCheck, unmuteTask)
+                .filter(Objects::nonNull)
+                .forEach(ScheduledTask::cancel);
         dispatcher.discardPendingFrame();
         frames.releaseBuffers();
         readAdmission.releaseOvercommit();

@@ -1,6 +1,7 @@
 package io.runflat.kafka.network;
 
 import io.runflat.common.Clock;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ final class ConnectionTimeouts {
 
     /** Shorter, because large responses other than Fetch wait while their pool is exhausted. */
     static final long OTHER_RESPONSE_TIMEOUT_MS = 3_000;
+
+    /** Covers the heartbeats and commits that a stock client sends during a rebalance. */
+    private static final long MAX_BYTES_BEHIND_REBALANCE = 2048;
 
     private static final long NO_TIME = Long.MAX_VALUE;
 
@@ -52,7 +56,7 @@ final class ConnectionTimeouts {
 
     /** Returns null if no timeout has expired. {@code waitsForBroker} means a request in flight or a quota's mute. */
     @Nullable
-    String findCloseReason(boolean waitsForBroker, ResponseQueue responses) {
+    String findCloseReason(boolean waitsForBroker, long undispatchedBytes, ResponseQueue responses) {
         long nowMs = clock.getMonotonicMs();
         long idleMs = nowMs - lastActivityMs;
         if (idleMs >= limits.idleTimeoutMs() && !waitsForBroker) {
@@ -62,6 +66,14 @@ final class ConnectionTimeouts {
                 && partialFrameStartMs <= nowMs - STALL_TIMEOUT_MS) {
             return "request memory is exhausted and a request is incomplete after " + STALL_TIMEOUT_MS + " ms";
         }
+        if (responses.getRebalanceWaitMs() >= STALL_TIMEOUT_MS
+                && (holdsExhaustedPool(undispatchedBytes, ClientMemory.Pool.REQUESTS)
+                        || holdsExhaustedPool(
+                                responses.getUnsentBytes(),
+                                ClientMemory.Pool.OTHER_RESPONSES,
+                                ClientMemory.Pool.RESPONSES))) {
+            return "memory is exhausted and requests have waited behind a rebalance for " + STALL_TIMEOUT_MS + " ms";
+        }
         for (ClientMemory.Pool pool : List.of(ClientMemory.Pool.RESPONSES, ClientMemory.Pool.OTHER_RESPONSES)) {
             long timeoutMs = pool == ClientMemory.Pool.RESPONSES ? STALL_TIMEOUT_MS : OTHER_RESPONSE_TIMEOUT_MS;
             if (limits.getBudget(pool).isExhausted() && responses.getUnreadMs(pool) >= timeoutMs) {
@@ -69,5 +81,10 @@ final class ConnectionTimeouts {
             }
         }
         return null;
+    }
+
+    private boolean holdsExhaustedPool(long byteCount, ClientMemory.Pool... pools) {
+        return byteCount > MAX_BYTES_BEHIND_REBALANCE
+                && Arrays.stream(pools).anyMatch(pool -> limits.getBudget(pool).isExhausted());
     }
 }

@@ -1,6 +1,8 @@
 package io.runflat.kafka.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.kafka.api.Permissions;
@@ -166,6 +168,20 @@ public final class InFlightRequest implements RequestContext {
     @Override
     public boolean tryReserveHeap(long byteCount) {
         return responder.tryReserveHeap(byteCount);
+    }
+
+    @Override
+    public void releaseRequestHeap() {
+        header.setClientId(null);
+        responder.releaseRequestHeap();
+    }
+
+    @Override
+    public void setCloseListener(Runnable listener) {
+        ChannelFuture closeFuture = connection.getChannel().closeFuture();
+        ChannelFutureListener closeListener = _ -> listener.run();
+        setWriteListener(() -> closeFuture.removeListener(closeListener));
+        closeFuture.addListener(closeListener);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.RecordStage;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,10 @@ final class QueuedResponse {
 
     ApiKeys getApiKey() {
         return apiKey;
+    }
+
+    long getAgeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(loop.getClock().getMonotonicNanos() - dispatchTimeNanos);
     }
 
     void setOutcome(Outcome outcome) {

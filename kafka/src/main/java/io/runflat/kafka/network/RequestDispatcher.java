@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.network.RequestDecoder.DecodedRequest;
+import io.runflat.metadata.security.QuotaKey;
+import java.util.Objects;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,11 @@ final class RequestDispatcher {
         heapWait.reset();
     }
 
+    /** The size of the frame that waits, or 0. */
+    int getPendingBytes() {
+        return pendingFrame == null ? 0 : pendingFrame.readableBytes();
+    }
+
     /** Dispatches the pending frame if there is one and it need not wait. Returns {@link #isIdle}. */
     boolean dispatchPendingFrame() {
         ByteBuf frame = pendingFrame;
@@ -68,6 +76,10 @@ final class RequestDispatcher {
         boolean blocked = responses.isBlocked(requestClass);
         if (connection.isDraining() && (blocked || !requestClass.hasEffectWithoutResponse())) {
             discardPendingFrame();
+        } else if (connection.isDraining()
+                && requestClass == RequestClass.PRODUCE
+                && connection.getSession().getRemainingMuteNanos() > 0) {
+            waitForQuotaAfterClose();
         } else if (!blocked) {
             if (pendingFrameIsLarge) {
                 decodeOnWorker(frame, requestClass);
@@ -140,7 +152,7 @@ final class RequestDispatcher {
                                 RequestDecoder.getApiKey(frame),
                                 connection.getShard().getLoop().getClock()));
                 RequestHeap heap = new RequestHeap(budget);
-                if (heap.tryReserveBytes(decoded.heapBytes())) {
+                if (heap.tryReserveRequest(decoded.heapBytes(), decoded.contentBytes(), true)) {
                     return () -> startRequest(frame, decoded, requestClass, heap, true);
                 }
             }
@@ -181,6 +193,12 @@ final class RequestDispatcher {
             connection.releaseFrame(frame);
             return;
         }
+        if (decoded.body() instanceof ProduceRequestData produce && mustWaitForQuota(produce, decoded)) {
+            heap.releaseBytes();
+            pendingFrame = frame;
+            resumeListener.run();
+            return;
+        }
         QueuedResponse response =
                 new QueuedResponse(connection, decoded.api().key(), requestClass, frame.readableBytes());
         Responder responder = new Responder(connection, decoded.header(), heap, responses, response);
@@ -196,6 +214,28 @@ final class RequestDispatcher {
             connection.getWorkerFlow().execute(() -> connection.getLoopFlow().execute(this::resume));
         } else {
             request.runStep(handler);
+        }
+    }
+
+    private boolean mustWaitForQuota(ProduceRequestData produce, DecodedRequest decoded) {
+        if (produce.acks() == 0) {
+            connection.recordProduceWithoutAcks();
+        }
+        String clientId = Objects.requireNonNullElse(decoded.header().clientId(), "");
+        return connection.getSession().muteFirstRequest(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
+    }
+
+    /** Closing does not end a mute. Only a producer with acks=0 relies on its remaining requests, so only those are kept. */
+    private void waitForQuotaAfterClose() {
+        MemoryBudget budget = limits.getBudget(ClientMemory.Pool.REQUESTS);
+        if (connection.hasProducedWithoutAcks() && budget.getUsedBytes() < budget.getLimitBytes() / 2) {
+            suspended = true;
+            connection
+                    .getShard()
+                    .getLoop()
+                    .scheduleNanos(connection.getSession().getRemainingMuteNanos(), this::resume);
+        } else {
+            connection.closeChannel("it has closed above its quota, so its remaining Produce requests are discarded");
         }
     }
 

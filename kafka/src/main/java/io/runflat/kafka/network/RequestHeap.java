@@ -17,6 +17,10 @@ final class RequestHeap {
 
     private final MemoryBudget budget;
     private long reservedBytes;
+
+    /** The first reservation, which is for the decoded request. */
+    private long requestBytes;
+
     private boolean released;
 
     RequestHeap(MemoryBudget budget) {
@@ -29,16 +33,27 @@ final class RequestHeap {
     }
 
     /** Small requests that are not pipelined may exceed the limit by half, so large requests cannot exclude them. */
-    boolean tryReserveRequest(long byteCount, long contentBytes, boolean pipelined) {
-        if (pipelined || byteCount > MAX_SMALL_REQUEST_BYTES) {
-            return tryReserveBytes(byteCount);
+    synchronized boolean tryReserveRequest(long byteCount, long contentBytes, boolean pipelined) {
+        if (!pipelined && byteCount <= MAX_TINY_REQUEST_BYTES && contentBytes <= MAX_TINY_CONTENT_BYTES) {
+            return true;
         }
-        return (byteCount <= MAX_TINY_REQUEST_BYTES && contentBytes <= MAX_TINY_CONTENT_BYTES)
-                || tryReserveBytes(byteCount, budget.getLimitBytes() / 2 * 3);
+        boolean isSmall = !pipelined && byteCount <= MAX_SMALL_REQUEST_BYTES;
+        boolean reserved =
+                tryReserveBytes(byteCount, isSmall ? budget.getLimitBytes() / 2 * 3 : budget.getLimitBytes());
+        requestBytes = reservedBytes;
+        return reserved;
     }
 
     boolean tryReserveBytes(long byteCount) {
         return tryReserveBytes(byteCount, budget.getLimitBytes());
+    }
+
+    /** Keeps the reservations for the response. Idempotent. */
+    synchronized void releaseRequestBytes() {
+        long byteCount = released ? 0 : requestBytes;
+        budget.releaseBytes(byteCount);
+        reservedBytes -= byteCount;
+        requestBytes = 0;
     }
 
     /** Idempotent. Later reservations fail. */

@@ -44,6 +44,10 @@ final class Responder {
         return heap.tryReserveBytes(byteCount);
     }
 
+    void releaseRequestHeap() {
+        heap.releaseRequestBytes();
+    }
+
     /** Closes the connection if {@code step} throws. */
     void runStep(Runnable step) {
         try {

@@ -5,12 +5,16 @@ import static io.runflat.common.Checks.checkState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.runflat.common.EventLoop;
+import io.runflat.common.ScheduledTask;
 import io.runflat.kafka.network.ClientMemory.Pool;
+import io.runflat.kafka.security.ConnectionCounter;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,9 @@ final class ResponseQueue {
     private static final long MAX_REQUEST_BYTES = 32 << 20;
     private static final long MAX_UNSENT_BYTES = 1 << 20;
 
+    /** Above the timeout of every request. One whose handler has failed never completes. */
+    private static final long RELEASE_TIMEOUT_MS = 70_000;
+
     private final ClientConnection connection;
     private final Channel channel;
     private final EventLoop loop;
@@ -37,6 +44,11 @@ final class ResponseQueue {
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable writeTask = this::writeResponses;
+
+    /** A closed connection counts toward {@code max.connections} while its requests hold memory. */
+    private final CompletableFuture<Void> connectionRelease;
+
+    private @Nullable ScheduledTask releaseTimeout;
     private long requestBytes;
     private @Nullable QueuedResponse fetchInFlight;
     private @Nullable QueuedResponse exclusiveResponse;
@@ -58,6 +70,7 @@ final class ResponseQueue {
         this.memory = connection.getMemory();
         this.writeListener = writeListener;
         this.sendListener = sendListener;
+        this.connectionRelease = ConnectionCounter.deferRelease(channel);
         this.writer = new SlicedWriter(channel, connection.getLoopFlow());
     }
 
@@ -90,6 +103,18 @@ final class ResponseQueue {
     long getUnreadMs(Pool pool) {
         int unreadCount = pool == Pool.RESPONSES ? unreadFetchCount : unreadOtherCount;
         return unreadCount == 0 ? 0 : loop.getClock().getMonotonicMs() - lastProgressMs;
+    }
+
+    /** Returns for how long the next response has waited for a rebalance, which has no timeout of the broker's, or 0. */
+    long getRebalanceWaitMs() {
+        QueuedResponse next = responses.peek();
+        return next != null && (next.getApiKey() == ApiKeys.JOIN_GROUP || next.getApiKey() == ApiKeys.SYNC_GROUP)
+                ? next.getAgeMs()
+                : 0;
+    }
+
+    long getUnsentBytes() {
+        return unsentBytes.get();
     }
 
     /** Writes no further response. {@code onDrained} runs once the connection is closed and all its requests have completed. */
@@ -135,6 +160,9 @@ final class ResponseQueue {
         writeScheduled.set(false);
         if (!channel.isOpen()) {
             responses.removeIf(this::discardResponse);
+            if (connection.isClosed()) {
+                releaseConnection();
+            }
             if (drainListener != null && connection.isClosed() && responses.isEmpty()) {
                 drainListener.run();
             }
@@ -167,6 +195,17 @@ final class ResponseQueue {
         }
         writer.flushSlice();
         writeListener.accept(wroteLargeResponse && unreadOtherCount > 0);
+    }
+
+    private void releaseConnection() {
+        if (responses.isEmpty()) {
+            connectionRelease.complete(null);
+            if (releaseTimeout != null) {
+                releaseTimeout.cancel();
+            }
+        } else if (releaseTimeout == null) {
+            releaseTimeout = loop.scheduleMs(RELEASE_TIMEOUT_MS, () -> connectionRelease.complete(null));
+        }
     }
 
     private void writeSegments(QueuedResponse.Outcome outcome, Pool pool) {

@@ -27,13 +27,15 @@ final class ProducePipeline {
     private final Shards shards;
     private final List<ValidationQueue> queues;
     private final AtomicLong lastCommittedArrivalMs = new AtomicLong(Long.MIN_VALUE);
-    private final UnresolvedRefusals unknownPartitions = new UnresolvedRefusals();
+    private final UnresolvedRefusals unknownPartitions;
 
     ProducePipeline(ClientConnection connection, Shards shards) {
         this.connection = connection;
         this.shards = shards;
+        RefusalMemory refusalMemory = new RefusalMemory(connection);
+        this.unknownPartitions = new UnresolvedRefusals(refusalMemory);
         this.queues = shards.getShards().stream()
-                .map(shard -> new ValidationQueue(shard, connection.getWorkers()))
+                .map(shard -> new ValidationQueue(shard, connection.getWorkers(), refusalMemory))
                 .toList();
     }
 

@@ -119,6 +119,7 @@ final class ShardAppend {
     boolean appendSlice() {
         if (appendedCount == 0) {
             appendTimeNanos = getNowNanos();
+            origin.refusals().removeExpired(origin);
             queue.getShard().getLoop().recordStage(RecordStage.APPEND, operation.getReadTimeNanos());
         }
         int endIndex = Math.min(batches.size(), appendedCount + SLICE_BATCH_COUNT);

@@ -19,7 +19,7 @@ final class ValidationQueue {
     private final Workers workers;
     private final Executor shardFlow;
     private final ArrayDeque<ShardAppend> appends = new ArrayDeque<>(2);
-    private final RefusalHistory refusals = new RefusalHistory();
+    private final RefusalHistory refusals;
     private @Nullable WorkerFlows workerFlows;
 
     /** Whether the previous request needed a bulk worker. The next then goes there without a first attempt. */
@@ -28,7 +28,8 @@ final class ValidationQueue {
     /** Most connections never need these. */
     private record WorkerFlows(Executor decompression, Executor bulkDecompression, Executor background) {}
 
-    ValidationQueue(Shard shard, Workers workers) {
+    ValidationQueue(Shard shard, Workers workers, RefusalMemory refusalMemory) {
+        this.refusals = new RefusalHistory(count -> refusalMemory.addBytes(count * RefusalMemory.REFUSAL_HEAP_BYTES));
         this.shard = shard;
         this.workers = workers;
         this.shardFlow = workers.createShardFlow(shard.getIndex());

@@ -13,7 +13,7 @@ public final class ByteQuotas {
     private static final long CLEANUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Clients choose their IDs, so both the number of buckets and the length of their keys need a limit. */
-    private static final int MAX_BUCKET_COUNT = 100_000;
+    private static final int BUCKET_HEAP_BYTES = 1024;
 
     private static final int MAX_CLIENT_ID_LENGTH = 256;
 
@@ -22,7 +22,13 @@ public final class ByteQuotas {
 
     private final ConcurrentHashMap<Limit, TokenBucket> buckets = new ConcurrentHashMap<>();
 
+    private final long maxBucketCount;
     private volatile long nextCleanupNanos = Long.MIN_VALUE;
+
+    /** The buckets take up to 1/32 of {@code heapBytes}. Further client IDs of a user share one. */
+    public ByteQuotas(long heapBytes) {
+        this.maxBucketCount = heapBytes / 32 / BUCKET_HEAP_BYTES;
+    }
 
     /** Returns the most specific quota, in Kafka's order of precedence, or null if there is none. */
     static @Nullable Limit findLimit(Map<QuotaKey, Long> quotas, QuotaKey.Type type, String user, String clientId) {
@@ -54,7 +60,7 @@ public final class ByteQuotas {
             nextCleanupNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
             buckets.values().removeIf(bucket -> bucket.isFull(nowNanos));
         }
-        Limit key = buckets.size() < MAX_BUCKET_COUNT || buckets.containsKey(limit)
+        Limit key = buckets.size() < maxBucketCount || buckets.containsKey(limit)
                 ? limit
                 : new Limit(limit.key(), limit.user(), "", limit.bytesPerSecond());
         // A client that was idle may use one second of its rate at once.

@@ -20,22 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The identity, permissions and quotas of one connection. Authentication belongs to the connection's loop. The other
- * methods are thread-safe, and follow the latest image.
+ * methods are thread-safe, and follow the latest image. It keeps no part of an image, which an idle connection would retain.
  */
-@SuppressWarnings("ReferenceEquality") // Images share the components that did not change.
 public final class ClientSession {
     /** Bounds the time for which a connection is not read. The remaining delay applies after the next request. */
     private static final long MAX_THROTTLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private static final long NOT_MUTED = Long.MIN_VALUE;
-
-    private record CachedPermissions(AclSet acls, Permissions permissions) {}
-
-    private record CachedLimits(
-            Map<QuotaKey, Long> quotas,
-            String clientId,
-            ByteQuotas.@Nullable Limit produce,
-            ByteQuotas.@Nullable Limit fetch) {}
 
     private final ClientSecurity security;
     private final List<String> saslMechanisms;
@@ -47,8 +38,8 @@ public final class ClientSession {
     private boolean usesRawTokens;
     private long loginTimeMs;
     private volatile @Nullable String principal;
-    private volatile @Nullable CachedPermissions cachedPermissions;
-    private volatile @Nullable CachedLimits cachedLimits;
+    private boolean hasProduced;
+    private boolean hasFetched;
 
     ClientSession(ClientSecurity security, List<String> saslMechanisms, String host, Clock clock) {
         this.security = security;
@@ -126,22 +117,12 @@ public final class ClientSession {
         return success;
     }
 
-    /** Returns the same instance until the ACLs change. */
     public Permissions getPermissions() {
         AclSet acls = security.images().get().security().acls();
-        CachedPermissions cached = cachedPermissions;
-        if (cached == null || cached.acls() != acls) {
-            SecurityConfig config = security.config();
-            boolean isUnrestricted =
-                    !config.isAuthorizing(acls) || config.superUsers().contains(getPrincipal());
-            cached = new CachedPermissions(
-                    acls,
-                    isUnrestricted
-                            ? Permissions.UNRESTRICTED
-                            : new Permissions(acls, getPrincipal(), host, config.allowIfNoAcl()));
-            cachedPermissions = cached;
-        }
-        return cached.permissions();
+        SecurityConfig config = security.config();
+        return !config.isAuthorizing(acls) || config.superUsers().contains(getPrincipal())
+                ? Permissions.UNRESTRICTED
+                : new Permissions(acls, getPrincipal(), host, config.allowIfNoAcl());
     }
 
     /** Returns the bytes per second of this client's quota, or {@link Long#MAX_VALUE}. */
@@ -152,7 +133,26 @@ public final class ClientSession {
 
     /** Returns the response's {@code throttle_time_ms}, during which the connection is muted. */
     public int chargeQuota(QuotaKey.Type type, String clientId, int byteCount) {
-        ByteQuotas.Limit limit = byteCount == 0 ? null : findLimit(type, clientId);
+        return (int) TimeUnit.NANOSECONDS.toMillis(
+                byteCount == 0 ? getRemainingMuteNanos() : muteForQuota(type, clientId, byteCount));
+    }
+
+    /**
+     * Returns whether the request is the connection's first of {@code type} while its quota has a deficit, and then mutes the
+     * connection until that is repaid. Later requests follow a mute for their predecessor, so a new connection gains
+     * nothing. Waiting for a balance of zero instead would let the other connections starve it. Only on the connection's loop.
+     */
+    public boolean muteFirstRequest(QuotaKey.Type type, String clientId) {
+        boolean isProduce = type == QuotaKey.Type.PRODUCER_BYTE_RATE;
+        boolean isFirst = isProduce ? !hasProduced : !hasFetched;
+        hasProduced |= isProduce;
+        hasFetched |= !isProduce;
+        return isFirst && muteForQuota(type, clientId, 0) > 0;
+    }
+
+    /** Returns the duration of the mute in nanoseconds. */
+    private long muteForQuota(QuotaKey.Type type, String clientId, int byteCount) {
+        ByteQuotas.Limit limit = findLimit(type, clientId);
         if (limit == null) {
             return 0;
         }
@@ -161,7 +161,7 @@ public final class ClientSession {
         if (throttleNanos > 0) {
             mutedUntilNanos.accumulateAndGet(nowNanos + throttleNanos, Math::max);
         }
-        return (int) TimeUnit.NANOSECONDS.toMillis(throttleNanos);
+        return throttleNanos;
     }
 
     /** Returns how long the connection must still ignore requests. It reads the clock only after throttling. */
@@ -187,19 +187,8 @@ public final class ClientSession {
 
     private ByteQuotas.@Nullable Limit findLimit(QuotaKey.Type type, String clientId) {
         Map<QuotaKey, Long> quotas = security.images().get().security().quotas();
-        if (quotas.isEmpty()) {
-            return null;
-        }
-        CachedLimits cached = cachedLimits;
-        if (cached == null || cached.quotas() != quotas || !cached.clientId().equals(clientId)) {
-            String user = getPrincipal().substring(Acl.USER_PREFIX.length());
-            cached = new CachedLimits(
-                    quotas,
-                    clientId,
-                    ByteQuotas.findLimit(quotas, QuotaKey.Type.PRODUCER_BYTE_RATE, user, clientId),
-                    ByteQuotas.findLimit(quotas, QuotaKey.Type.CONSUMER_BYTE_RATE, user, clientId));
-            cachedLimits = cached;
-        }
-        return type == QuotaKey.Type.PRODUCER_BYTE_RATE ? cached.produce() : cached.fetch();
+        return quotas.isEmpty()
+                ? null
+                : ByteQuotas.findLimit(quotas, type, getPrincipal().substring(Acl.USER_PREFIX.length()), clientId);
     }
 }

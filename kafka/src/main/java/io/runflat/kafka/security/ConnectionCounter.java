@@ -1,11 +1,13 @@
 package io.runflat.kafka.security;
 
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import io.runflat.common.Clock;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +16,9 @@ import org.slf4j.LoggerFactory;
 public final class ConnectionCounter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionCounter.class);
     private static final long WARNING_INTERVAL_MS = 1_000;
+
+    private static final AttributeKey<CompletableFuture<Void>> RELEASE =
+            AttributeKey.valueOf(ConnectionCounter.class, "release");
 
     private final SecurityConfig.Limits limits;
     private final Clock clock;
@@ -34,12 +39,22 @@ public final class ConnectionCounter {
                     ? peer.getAddress()
                     : InetAddress.getLoopbackAddress();
             if (channel.remoteAddress() != null && tryAddConnection(address)) {
-                channel.closeFuture().addListener(_ -> removeConnection(address));
+                channel.attr(RELEASE).set(CompletableFuture.completedFuture(null));
+                channel.closeFuture().addListener(_ -> {
+                    var _ = channel.attr(RELEASE).get().thenRun(() -> removeConnection(address));
+                });
                 initializer.accept(channel);
             } else {
                 var _ = channel.close();
             }
         };
+    }
+
+    /** Makes {@code channel} count after it has closed, until the caller completes the result. */
+    public static CompletableFuture<Void> deferRelease(Channel channel) {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        channel.attr(RELEASE).set(release);
+        return release;
     }
 
     synchronized boolean tryAddConnection(InetAddress address) {

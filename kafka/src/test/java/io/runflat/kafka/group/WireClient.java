@@ -124,6 +124,12 @@ final class WireClient {
         }
 
         @Override
+        public void releaseRequestHeap() {}
+
+        @Override
+        public void setCloseListener(Runnable listener) {}
+
+        @Override
         public void buildResponse(int itemCount, Supplier<ApiMessage> builder) {
             sendResponse(builder.get());
         }

@@ -8,9 +8,13 @@ record ConnectionBudget(Machine machine) {
     /** Covers what a connection may hold while the memory pools are exhausted. */
     private static final long MEMORY_BYTES_PER_CONNECTION = 128 * 1024;
 
+    /** Twice what a connection may hold on the heap outside the pools, including the state of TLS. */
+    private static final long HEAP_BYTES_PER_CONNECTION = 32 * 1024;
+
     int getDefaultClientCount() {
         long fileCount = machine.maxOpenFileCount();
         long count = Math.min(fileCount / 4 * 3, machine.memoryBytes() / MEMORY_BYTES_PER_CONNECTION);
+        count = Math.min(count, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
         return Math.clamp(count, 1, getMaxClientCount());
     }
 

@@ -1,0 +1,13 @@
+# New connections bypassed quotas
+
+**Found by** a tester (a model), with real processes.
+
+**How it showed.** One kcat process after the other read 73 to 106 times the quota.
+
+**Cause.** The bucket was consulted only after a request was served, and the resulting mute ended with its connection.
+
+**Fix.** A connection's first Produce waits, and its first Fetch gets no records, until the deficit at its arrival is repaid. A closed connection stays muted: its `acks=0` requests wait, and other unread Produce requests are discarded. Serving only at a balance of zero was rejected, because the same connection can lose that race every time.
+
+**Test.** `QuotaTest`: `newConsumerConnectionsShareTheRate`, `newProducerConnectionWaitsForTheDeficit`, `closingAConnectionDoesNotEndItsMute`.
+
+**Cost.** A new producer connection times out while the deficit exceeds its request timeout. `acks=0` requests of a closed connection above its quota are dropped if half of the request pool is in use.

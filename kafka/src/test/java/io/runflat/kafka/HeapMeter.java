@@ -1,0 +1,28 @@
+package io.runflat.kafka;
+
+import io.runflat.kafka.network.ClientMemory;
+import io.runflat.kafka.network.ClientMemory.Pool;
+import java.lang.management.ManagementFactory;
+import java.util.EnumSet;
+
+/** Measures the live heap that a broker's pools do not account for. */
+record HeapMeter(ClientMemory memory) {
+    /** What docs/limits.md allows a connection to hold outside the pools. */
+    static final long BYTES_PER_CONNECTION = 16 * 1024;
+
+    long measureUnchargedGrowth(Runnable load) {
+        long initialBytes = measureUnchargedBytes();
+        load.run();
+        return measureUnchargedBytes() - initialBytes;
+    }
+
+    private long measureUnchargedBytes() {
+        System.gc();
+        long usedBytes =
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+        return usedBytes
+                - EnumSet.complementOf(EnumSet.of(Pool.REQUESTS, Pool.RESPONSES, Pool.OTHER_RESPONSES)).stream()
+                        .mapToLong(pool -> memory.getBudget(pool).getUsedBytes())
+                        .sum();
+    }
+}
