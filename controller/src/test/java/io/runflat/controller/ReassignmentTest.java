@@ -129,7 +129,7 @@ class ReassignmentTest {
         List.of(1, 2, 3).forEach(cluster::restartBroker);
         cluster.reportPosition(partitionId, 1, 0, 5);
         cluster.reportPosition(partitionId, 2, 0, 5);
-        cluster.scheduler.runForMs(2 * ControllerConfig.DEFAULT_RECOVERY_WAIT_MS);
+        cluster.scheduler.runForMs(RecoveryElectionTest.OBSERVATION_MS);
         assertThat(getPartition().recovering()).isTrue();
 
         cluster.reportPosition(partitionId, 3, 0, 5);

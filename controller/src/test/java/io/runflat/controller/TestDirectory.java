@@ -6,6 +6,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,16 @@ final class TestDirectory implements DataDirectory {
         copy.metadataVersion = metadataVersion;
         copy.durableSequence = durableSequence;
         return copy;
+    }
+
+    @Override
+    public boolean hasDiscardedFrame() {
+        return false;
+    }
+
+    @Override
+    public CompletableFuture<Void> writeQuarantinedFile(String fileName, long position, ByteBuffer data) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

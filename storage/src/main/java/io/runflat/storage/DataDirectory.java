@@ -3,6 +3,7 @@ package io.runflat.storage;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -48,8 +49,17 @@ public interface DataDirectory {
     /** The partitions whose logs have known {@link LogDamage damage}. */
     List<PartitionId> getDamagedPartitions();
 
-    /** The files that recovery could not use and that {@link #releaseQuarantinedFiles} has not released. */
+    /** The files in the quarantine that {@link #releaseQuarantinedFiles} has not released. */
     int getQuarantinedFileCount();
+
+    /** Returns whether recovery discarded a WAL frame that looked torn, which corruption of a durable frame also does. */
+    boolean hasDiscardedFrame();
+
+    /**
+     * Durably writes {@code data} to a file in the quarantine, which ends with it. {@code fileName} starts with a partition
+     * ID and an underscore. The file is not released before the next start.
+     */
+    CompletableFuture<Void> writeQuarantinedFile(String fileName, long position, ByteBuffer data);
 
     /** Durably replaces the ID with a random one and keeps the data. Allowed only before {@link #start}. */
     CompletableFuture<Void> replaceId();

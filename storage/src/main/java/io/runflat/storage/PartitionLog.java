@@ -91,6 +91,15 @@ public interface PartitionLog {
      */
     void truncateTo(LogPosition position);
 
+    /**
+     * Like {@link #truncateTo}, but also removes committed records and lowers the committed offset. {@code position} is above
+     * the start offset. Producers are forgotten if all their remembered batches are removed.
+     */
+    void rollBackTo(LogPosition position);
+
+    /** Changes whenever committed records are discarded, so that their offsets may be reused. */
+    int getGeneration();
+
     /** Declares that data below {@code offset}, a batch boundary, is never truncated. A lower value is ignored. */
     void advanceCommittedOffset(long offset);
 

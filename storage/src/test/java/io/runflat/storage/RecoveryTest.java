@@ -58,6 +58,23 @@ final class RecoveryTest {
         assertRecovered(later, true);
     }
 
+    /** The positions are in the magic number, the sequence, the header checksum and the payload. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15, 47, 50})
+    void corruptLastFrameIsReportedAsDiscarded(int framePosition) throws IOException {
+        Location location = findBatch(writeBatchesAndLosePower(3).getLast(), ".wal");
+        storage.openDirectory();
+        assertThat(storage.directory.hasDiscardedFrame()).isFalse();
+        storage.losePower();
+
+        storage.fileSystem.corruptByte(
+                location.file(), location.position() - location.position() % BLOCK_SIZE + framePosition);
+        storage.openDirectory();
+
+        assertThat(storage.directory.getId()).isEqualTo(originalId);
+        assertThat(storage.directory.hasDiscardedFrame()).isTrue();
+    }
+
     @Test
     void zeroFilledLastFrameIsTruncated() throws IOException {
         List<TestBatch> batches = writeBatchesAndLosePower(3);

@@ -46,6 +46,7 @@ final class CompactionPass {
     private final List<HeldRange> ranges;
     private final BatchCompactor compactor;
     private final Consumer<Boolean> callback;
+    private final int generation;
     private int rangeIndex;
     private long mapEndOffset;
     private @Nullable OutputSegment segment;
@@ -70,6 +71,7 @@ final class CompactionPass {
         this.ranges = plan.ranges();
         this.compactor = worker.createCompactor(plan);
         this.callback = callback;
+        this.generation = log.getGeneration();
         this.mapEndOffset = plan.cleanOffset();
     }
 
@@ -195,7 +197,10 @@ final class CompactionPass {
                         try {
                             T result = operation.apply(batches);
                             loop.execute(() -> {
-                                if (!finished) {
+                                if (log.getGeneration() != generation) {
+                                    // The key map may describe records that the log no longer has.
+                                    finishPass(false);
+                                } else if (!finished) {
                                     onResult.accept(records.range(), result);
                                 }
                             });

@@ -7,12 +7,16 @@ import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.ConnectionKind;
+import io.runflat.replication.state.QuarantineCopy;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +47,7 @@ public final class Follower {
     private long subscribeTimeMs;
     private long electionDeadlineMs;
     private boolean stopped;
+    private boolean quarantining;
     private boolean admissionDeferred;
 
     public Follower(ReplicaState replica, ReplicationReceivers receivers, Runnable onAbsentRange) {
@@ -144,7 +149,12 @@ public final class Follower {
     }
 
     void onSnapshot(LogSnapshot snapshot) {
-        if (snapshot.start().offset() >= log.getCommittedOffset() || mayDiscardCommittedData(snapshot.start())) {
+        if (hasMissedForcedElection() && snapshot.start().offset() < log.getEndOffset()) {
+            unsubscribe();
+            quarantineRecords(null);
+        } else if (snapshot.start().offset() < log.getCommittedOffset()) {
+            refuseLeader(snapshot.start());
+        } else {
             LOG.info(
                     "Replica {} ends at {}, before the leader's log; continuing from {}",
                     replica,
@@ -170,12 +180,18 @@ public final class Follower {
         if (target != null && target.epoch() == leaderEpochEnd.epoch() && target.offset() > leaderEpochEnd.offset()) {
             target = leaderEpochEnd;
         }
+        if (hasMissedForcedElection()) {
+            quarantineRecords(findRollbackPosition(target));
+            return;
+        }
         if (target != null && target.offset() >= log.getCommittedOffset()) {
             CodeProbes.recordHit("replication.truncation");
             LOG.debug("Truncating {} from {} to {}", replica, log.getEndPosition(), target);
             log.truncateTo(target);
-        } else if (log.getCommittedOffset() == 0 || mayDiscardCommittedData(leaderEpochEnd)) {
+        } else if (log.getCommittedOffset() == 0) {
             resetLog(EMPTY_LOG);
+        } else {
+            refuseLeader(leaderEpochEnd);
         }
         subscribe(getPreferredKind());
     }
@@ -209,15 +225,60 @@ public final class Follower {
         replica.notifyListeners();
     }
 
-    /** Only an operator's forced election allows it. Otherwise this replica stops following and keeps its data. */
-    private boolean mayDiscardCommittedData(LogPosition leaderPosition) {
-        if (replica.getInfo().forcedElectionEpoch() > log.getEndEpoch()) {
-            LOG.warn(
-                    "Discarding the log of {}, committed up to offset {}, after a forced election",
-                    replica,
-                    log.getCommittedOffset());
-            return true;
+    private boolean hasMissedForcedElection() {
+        return replica.getInfo().forcedElectionEpoch() > log.getEndEpoch();
+    }
+
+    /**
+     * Returns the end of the prefix that can stay, or null if there is none. A range that was compacted against records
+     * above {@code matchingEnd} may lack the last surviving record of a key.
+     */
+    private @Nullable LogPosition findRollbackPosition(@Nullable LogPosition matchingEnd) {
+        if (matchingEnd == null) {
+            return null;
         }
+        long offset = matchingEnd.offset();
+        for (HeldRange held : log.getRanges().listHeldRanges()) {
+            if (held.times().compaction().cleanOffset() > matchingEnd.offset()) {
+                offset = Math.min(offset, held.range().startOffset());
+            }
+        }
+        if (offset < log.getCommittedOffset() && offset <= log.getStartOffset()) {
+            return null;
+        }
+        return offset == matchingEnd.offset()
+                ? matchingEnd
+                : new LogPosition(log.getEpochHistory().findEpochOfOffset(offset - 1), offset);
+    }
+
+    /** Moves the records from {@code position} on, or all, to the quarantine, and then subscribes again. */
+    private void quarantineRecords(@Nullable LogPosition position) {
+        long offset = position == null ? log.getStartOffset() : position.offset();
+        if (offset < log.getEndOffset()) {
+            LOG.warn(
+                    "Moving {} of {} to the quarantine of {} after a forced election",
+                    new OffsetRange(offset, log.getEndOffset()),
+                    replica,
+                    replica.getDirectory().getPath());
+        }
+        quarantining = true;
+        new QuarantineCopy(shard.getLoop(), replica.getDirectory(), log, offset, this::isStopped, isCopied -> {
+                    quarantining = false;
+                    // Otherwise compaction or retention has changed the prefix, and the next attempt starts lower.
+                    if (isCopied && Objects.equals(findRollbackPosition(position), position)) {
+                        if (position == null) {
+                            resetLog(EMPTY_LOG);
+                        } else {
+                            log.rollBackTo(position);
+                        }
+                    }
+                    subscribeLater();
+                })
+                .startCopy();
+    }
+
+    /** Only an operator's forced election allows discarding committed records. */
+    private void refuseLeader(LogPosition leaderPosition) {
         CodeProbes.recordHit("replication.leader_lacks_committed_data");
         LOG.error(
                 "The leader of {} agrees with this replica only up to {}, but offset {} was committed: more disks lost data than"
@@ -227,7 +288,6 @@ public final class Follower {
                 log.getCommittedOffset(),
                 replica.getDirectory().getPath());
         stop();
-        return false;
     }
 
     void onStreamClosed(ConnectionKind previousKind, ConnectionKind nextKind) {
@@ -252,7 +312,7 @@ public final class Follower {
     }
 
     private void subscribe(ConnectionKind kind) {
-        if (stopped) {
+        if (stopped || quarantining) {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());

@@ -1,7 +1,10 @@
 package io.runflat.replication.shard;
 
+import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the broker changes that leaders must act on from the frequent updates of witness sequences. */
@@ -20,6 +23,13 @@ final class BrokerChanges {
                 || previous.shuttingDown() != current.shuttingDown()
                 || previous.impairment() != current.impairment()
                 || current.directories().stream()
-                        .anyMatch(directory -> previous.getDirectoryHealth(directory.id()) != directory.health());
+                        .anyMatch(directory -> previous.getDirectoryHealth(directory.id()) != directory.health())
+                || !listDamage(previous).equals(listDamage(current));
+    }
+
+    private static List<List<PartitionId>> listDamage(BrokerInfo broker) {
+        return broker.directories().stream()
+                .map(directory -> Objects.requireNonNullElse(directory.damagedPartitions(), List.<PartitionId>of()))
+                .toList();
     }
 }

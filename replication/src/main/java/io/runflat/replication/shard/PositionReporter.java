@@ -87,7 +87,7 @@ final class PositionReporter {
                 replica.getLog().getStartOffset(),
                 !replica.isComplete(),
                 listMissingRanges(replica.getLog()),
-                /* discardedFrame= */ null,
+                replica.getDirectory().hasDiscardedFrame(),
                 shard.getTimeMs() - startTimeMs);
     }
 

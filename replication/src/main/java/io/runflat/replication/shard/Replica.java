@@ -106,10 +106,14 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.notifyListeners();
     }
 
-    /** A broker was fenced, restarted or changed its health. */
+    /** A broker was fenced, restarted or changed its health or its damage. */
     void onBrokersChanged() {
         if (leader != null) {
             leader.onBrokersChanged();
+        }
+        if (log.getDamage().findLostRange(0) != null) {
+            // The replica becomes complete once its damage is in the metadata.
+            onDurableAdvanced();
         }
         rangeFetcher.onBrokersChanged();
     }

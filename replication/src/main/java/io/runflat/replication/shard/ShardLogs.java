@@ -5,14 +5,18 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.state.QuarantineCopy;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,8 @@ final class ShardLogs {
     private final int shardIndex;
     private final List<DataDirectory> directories;
     private final boolean directoryMissing;
+    /** The logs that are deleted once their copy is in the quarantine, unless a replica opens them first. */
+    private final Map<PartitionLog, Object> copyTokens = new HashMap<>();
 
     ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories, boolean directoryMissing) {
         this.shard = shard;
@@ -57,6 +63,7 @@ final class ShardLogs {
         LogStore store = directory.getLogStore(shardIndex);
         store.setPeerDelaySource(shard::getFollowerDelayNanos);
         PartitionLog log = store.findLog(partitionId);
+        copyTokens.remove(log);
         return new ReplicaState(shard, directory, store, log != null ? log : store.createLog(partitionId), topic);
     }
 
@@ -84,8 +91,33 @@ final class ShardLogs {
             LogStore store = directory.getLogStore(shardIndex);
             PartitionLog log = store.findLog(partitionId);
             if (log != null) {
-                store.deleteLog(log);
+                deleteLog(directory, log);
             }
+        }
+    }
+
+    /** A log that has not followed a forced leader may have the last copy of acknowledged records. */
+    private void deleteLog(DataDirectory directory, PartitionLog log) {
+        LogStore store = directory.getLogStore(shardIndex);
+        PartitionInfo info = shard.getImage().findPartition(log.getPartitionId());
+        if (info == null || info.forcedElectionEpoch() <= log.getEndEpoch()) {
+            copyTokens.remove(log);
+            store.deleteLog(log);
+            return;
+        }
+        Object token = new Object();
+        if (copyTokens.putIfAbsent(log, token) == null) {
+            LOG.warn(
+                    "Moving the unused log of partition {} to the quarantine of {} after a forced election",
+                    log.getPartitionId(),
+                    directory.getPath());
+            new QuarantineCopy(
+                            shard.getLoop(), directory, log, 0, () -> !token.equals(copyTokens.get(log)), isCopied -> {
+                                if (copyTokens.remove(log, token) && isCopied) {
+                                    store.deleteLog(log);
+                                }
+                            })
+                    .startCopy();
         }
     }
 
@@ -106,7 +138,7 @@ final class ShardLogs {
             PartitionLog log = store.findLog(replica.getId());
             if (log != null && !store.equals(replica.getStore())) {
                 CodeProbes.recordHit("replication.obsolete_copy_deleted");
-                store.deleteLog(log);
+                deleteLog(directory, log);
             }
         }
     }

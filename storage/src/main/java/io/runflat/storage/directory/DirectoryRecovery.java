@@ -266,6 +266,7 @@ public final class DirectoryRecovery {
                     replayer.getLogsOfShard(shard)));
         }
         HealthMonitor monitor = new HealthMonitor(services, shardLoops.getFirst(), stores, budget);
-        return new RecoveredDirectory(services, stores, monitor, lock, identity, random, orphanFiles, quarantine);
+        return new RecoveredDirectory(
+                services, stores, monitor, lock, identity, random, orphanFiles, quarantine, wal.hasDiscardedFrame());
     }
 }

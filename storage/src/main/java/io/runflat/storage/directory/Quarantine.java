@@ -3,11 +3,14 @@ package io.runflat.storage.directory;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the files that recovery could not attribute to a log, since they may have the last copy of their records. Each
- * recovery moves them into its own subdirectory. Owned by the background loop, except where noted.
+ * Keeps the files that recovery could not attribute to a log, and the records that a forced election discarded, since they
+ * may be the last copy. Each directory ID has its own subdirectory. Owned by the background loop, except where noted.
  */
 final class Quarantine {
     private static final Logger LOGGER = LoggerFactory.getLogger(Quarantine.class);
@@ -41,6 +44,7 @@ final class Quarantine {
     /** By the ID of their partition. The checkpoint and the WAL files belong to all partitions, and have an empty key. */
     private final Map<String, List<Path>> filesByPartition = new TreeMap<>();
 
+    private final Set<Path> writtenFiles = new HashSet<>();
     private volatile int fileCount;
 
     Quarantine(DirectoryContext context) {
@@ -56,9 +60,7 @@ final class Quarantine {
         for (Path file : files) {
             if (fileSystem.exists(file)) {
                 if (changedDirectories.add(target)) {
-                    fileSystem.createDirectories(target);
-                    fileSystem.syncDirectory(root);
-                    fileSystem.syncDirectory(context.path());
+                    createIncidentDirectory(target);
                 }
                 fileSystem.renameFile(file, target.resolve(file.getFileName()));
                 changedDirectories.add(file.getParent());
@@ -67,6 +69,36 @@ final class Quarantine {
         for (Path directory : changedDirectories) {
             fileSystem.syncDirectory(directory);
         }
+    }
+
+    /** Idempotent. The file ends with {@code data}, and is not released before the next start. */
+    void writeFile(DirectoryId directoryId, String name, long position, ByteBuffer data) throws IOException {
+        Path target = root.resolve(directoryId.toString());
+        if (position == 0) {
+            createIncidentDirectory(target);
+        }
+        long endPosition = position + data.remaining();
+        try (FileHandle file = fileSystem.openFile(target.resolve(name), FileSystem.OpenMode.BUFFERED)) {
+            file.write(data, position);
+            file.truncate(endPosition);
+            file.sync();
+        }
+        if (position == 0) {
+            fileSystem.syncDirectory(target);
+            writtenFiles.add(target.resolve(name));
+            countFiles();
+        }
+    }
+
+    private void createIncidentDirectory(Path directory) throws IOException {
+        fileSystem.createDirectories(directory);
+        fileSystem.syncDirectory(root);
+        fileSystem.syncDirectory(context.path());
+    }
+
+    private void countFiles() {
+        fileCount = writtenFiles.size()
+                + filesByPartition.values().stream().mapToInt(List::size).sum();
     }
 
     void loadFiles() throws IOException {
@@ -88,15 +120,15 @@ final class Quarantine {
                         .add(root.resolve(incident).resolve(name));
             }
         }
-        fileCount = filesByPartition.values().stream().mapToInt(List::size).sum();
+        countFiles();
         if (fileCount > 0) {
             LOGGER.warn(
-                    "{} has files that recovery could not use. They are deleted once other replicas are known to hold their data. After a forced election they stay until you delete them",
+                    "{} has files that recovery could not use or that a forced election discarded. They are deleted once other replicas are known to hold their data. After a forced election they stay until you delete them",
                     root);
         }
     }
 
-    /** The files that were found at start-up and have not been released. Thread-safe. */
+    /** The files that were found at start-up or written since, and have not been released. Thread-safe. */
     int getFileCount() {
         return fileCount;
     }
@@ -121,7 +153,7 @@ final class Quarantine {
                 released.addAll(filesByPartition.remove(key));
             }
         }
-        fileCount = filesByPartition.values().stream().mapToInt(List::size).sum();
+        countFiles();
         return released;
     }
 }

@@ -23,6 +23,7 @@ import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
 import io.runflat.storage.wal.WalFilePreparer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class RecoveredDirectory implements DataDirectory {
     private final RandomGenerator random;
     private final List<Path> orphanFiles;
     private final Quarantine quarantine;
+    private final boolean discardedFrame;
     private final Checkpointer checkpointer;
     private final WalFilePreparer walFilePreparer;
     private final SharedFilePreparer sharedFilePreparer;
@@ -60,7 +62,8 @@ final class RecoveredDirectory implements DataDirectory {
             Identity identity,
             RandomGenerator random,
             List<Path> orphanFiles,
-            Quarantine quarantine) {
+            Quarantine quarantine,
+            boolean discardedFrame) {
         this.services = services;
         this.context = services.context();
         this.stores = stores;
@@ -70,6 +73,7 @@ final class RecoveredDirectory implements DataDirectory {
         this.random = random;
         this.orphanFiles = orphanFiles;
         this.quarantine = quarantine;
+        this.discardedFrame = discardedFrame;
         this.lastRewriteMs = context.clock().getMonotonicMs();
         this.checkpointer = new Checkpointer(services, stores, this::createSummary);
         this.walFilePreparer =
@@ -139,6 +143,16 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public int getQuarantinedFileCount() {
         return quarantine.getFileCount();
+    }
+
+    @Override
+    public boolean hasDiscardedFrame() {
+        return discardedFrame;
+    }
+
+    @Override
+    public CompletableFuture<Void> writeQuarantinedFile(String fileName, long position, ByteBuffer data) {
+        return runInBackground(() -> quarantine.writeFile(getId(), fileName, position, data.duplicate()));
     }
 
     @Override

@@ -178,6 +178,19 @@ final class ExtentMap {
         return releaseSegments(listSegments(removed));
     }
 
+    /** Removes the offsets at or above {@code offset}. The caller deletes what a running flush writes, unless it is in use. */
+    List<Segment> removeFrom(long offset) {
+        flushTarget = null;
+        appendableSegment = null;
+        compactedEndOffset = Math.min(compactedEndOffset, offset);
+        List<Extent> removed = listExtents(offset, Long.MAX_VALUE);
+        for (Extent extent : removed) {
+            removeExtent(extent);
+            putExtent(extent.limitTo(offset));
+        }
+        return releaseSegments(listSegments(removed));
+    }
+
     /** The caller deletes what a running flush writes. */
     List<Segment> removeAll() {
         flushTarget = null;

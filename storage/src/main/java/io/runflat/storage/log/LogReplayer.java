@@ -107,7 +107,7 @@ public final class LogReplayer {
                 LogCodec.appendBatches(log, payload, nowMs);
             }
             case MARKER -> log.appendMarker(payload.readInt());
-            case TRUNCATE -> log.truncateTo(LogCodec.decodePosition(payload));
+            case TRUNCATE -> log.rollBackTo(LogCodec.decodePosition(payload));
             case START_OFFSET -> {
                 log.advanceStartOffset(payload.readLong(), payload.readLong());
                 log.removeSegmentsBelowStart();

@@ -46,7 +46,7 @@ public final class LogState {
     /** The version of the last WAL entry. */
     long version;
 
-    /** Changes when all data is discarded, which voids the writes in flight. */
+    /** Changes when committed data is discarded, which voids the writes in flight. */
     private int generation;
 
     /** Rises whenever the start offset rises or a range is replaced. */
@@ -216,6 +216,25 @@ public final class LogState {
         producers.truncateTo(offset);
         integrity.removeDamage(offset, Long.MAX_VALUE);
         epochs.removeEpochsAbove(position.epoch());
+    }
+
+    /** Truncates also below the committed offset. Returns the unused segments. */
+    List<Segment> rollBackTo(LogPosition position) {
+        long offset = position.offset();
+        if (offset >= tail.getCommittedOffset()) {
+            truncateTo(position);
+            return List.of();
+        }
+        checkState(
+                offset > startOffset,
+                "Rollback is not above the start offset: offset=%s, startOffset=%s",
+                offset,
+                startOffset);
+        generation++;
+        producers.removeBatchesFrom(offset, 0);
+        tail.rollBackTo(offset);
+        truncateTo(position);
+        return extents.removeFrom(offset);
     }
 
     void advanceCommittedOffset(long offset) {

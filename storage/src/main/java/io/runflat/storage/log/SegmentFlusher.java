@@ -175,7 +175,9 @@ final class SegmentFlusher {
             shard.memory.evictExcess();
         } else {
             CodeProbes.recordHit("storage.flush_of_discarded_data");
-            shard.deleteSegmentsWhenDurable(List.of(written));
+            if (!log.state.extents.usesSegment(written)) {
+                shard.deleteSegmentsWhenDurable(List.of(written));
+            }
         }
         if (tookAll) {
             reportFlushed(log);

@@ -178,8 +178,23 @@ final class WalBackedLog implements PartitionLog {
         if (!core.isClosed() && !position.equals(getEndPosition())) {
             core.recordRemovalOfDamage();
             state.truncateTo(position);
-            journal.limitDurablePosition(position);
-            journal.logMutation(EntryHeader.Type.TRUNCATE, LogCodec.encodePosition(position));
+            logTruncation(position);
+        }
+    }
+
+    @Override
+    public int getGeneration() {
+        return state.getGeneration();
+    }
+
+    @Override
+    public void rollBackTo(LogPosition position) {
+        if (!core.isClosed()) {
+            core.recordRemovalOfDamage();
+            List<Segment> removed = state.rollBackTo(position);
+            coldReader.removeWindows(position.offset(), Long.MAX_VALUE);
+            logTruncation(position);
+            shard.deleteSegmentsWhenDurable(removed);
         }
     }
 
@@ -353,6 +368,11 @@ final class WalBackedLog implements PartitionLog {
     LogImage createImage() {
         journal.sealNewestEntry();
         return LogCodec.createImage(state, shard.getTickTimeMs());
+    }
+
+    private void logTruncation(LogPosition position) {
+        journal.limitDurablePosition(position);
+        journal.logMutation(EntryHeader.Type.TRUNCATE, LogCodec.encodePosition(position));
     }
 
     /** Makes {@code snapshot} the received history of the state, which the caller then installs. */

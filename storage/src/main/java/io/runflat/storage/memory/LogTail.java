@@ -187,6 +187,20 @@ public final class LogTail {
         }
     }
 
+    /** Truncates to {@code offset}, which is below the committed offset and may have been flushed or skipped. */
+    public void rollBackTo(long offset) {
+        if (offset <= flushedOffset) {
+            resetTo(offset);
+            return;
+        }
+        long nextBatchOffset = findNextOffset(offset);
+        advanceCommittedOffset(nextBatchOffset);
+        truncateTo(nextBatchOffset);
+        committedOffset = offset;
+        endOffset = offset;
+        skipEndOffset = Math.min(skipEndOffset, offset);
+    }
+
     /** Discards all chunks. */
     public void resetTo(long offset) {
         chunks.subList(firstIndex, chunks.size()).forEach(this::discardChunk);

@@ -73,10 +73,11 @@ record BlockHeader(
         return SIZE + payloadBytes;
     }
 
-    /** Returns whether the block at {@code index} ends by {@code endIndex}, is intact and matches {@code epochs}. */
-    boolean isExpectedBlock(ByteBuf buffer, int index, int endIndex, EpochHistory epochs) {
+    /** Returns whether the block at {@code index} ends by {@code endIndex}, is intact and matches {@code epochs}.
+     * A rollback may have given other epochs to the offsets from {@code limitOffset} on. */
+    boolean isExpectedBlock(ByteBuf buffer, int index, int endIndex, EpochHistory epochs, long limitOffset) {
         // The history has no epoch for batches below the start of the log, which are skipped but never served.
-        int epoch = epochs.findEpochOfOffset(endOffset - 1);
+        int epoch = epochs.findEpochOfOffset(Math.min(endOffset, limitOffset) - 1);
         return getStoredBytes() <= endIndex - index
                 && (epoch < 0 || epoch == leaderEpoch)
                 && payloadChecksum == computePayloadChecksum(buffer.nioBuffer(index + SIZE, payloadBytes));

@@ -261,7 +261,7 @@ final class SegmentScanner implements Closeable {
                 || header.endOffset() <= nextOffset
                 || header.endOffset() > segment.endOffset()
                 || !loadRange(position, header.getStoredBytes(), allowRead)
-                || !header.isExpectedBlock(window, toIndex(position), window.capacity(), epochs)) {
+                || !header.isExpectedBlock(window, toIndex(position), window.capacity(), epochs, extent.endOffset())) {
             return false;
         }
         block = header;

@@ -93,7 +93,8 @@ public final class SegmentWriter {
         while (offset < limitOffset) {
             BlockHeader block = BlockHeader.decodeHeader(data, index, data.writerIndex());
             boolean isValid = block != null
-                    ? block.baseOffset() == offset && block.isExpectedBlock(data, index, data.writerIndex(), epochs)
+                    ? block.baseOffset() == offset
+                            && block.isExpectedBlock(data, index, data.writerIndex(), epochs, Long.MAX_VALUE)
                     : SegmentScanner.isExpectedBatch(data, index, data.writerIndex(), offset, epochs)
                             && !RecordBatches.isPlaceholder(data, index);
             if (!isValid) {

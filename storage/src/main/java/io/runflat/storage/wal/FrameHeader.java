@@ -54,6 +54,12 @@ record FrameHeader(
                 input.getInt());
     }
 
+    /** Returns whether a block without an intact header has the magic number or the sequence of the expected one. */
+    static boolean isDamagedHeader(ByteBuffer buffer, int index, long expectedSequence) {
+        int magic = buffer.getInt(index);
+        return magic == MAGIC || magic == COMPRESSED_MAGIC || buffer.getLong(index + Long.BYTES) == expectedSequence;
+    }
+
     void encodeHeader(ByteBuffer frame, long salt) {
         frame.slice(0, SIZE)
                 .putInt(isCompressed ? COMPRESSED_MAGIC : MAGIC)

@@ -40,6 +40,7 @@ public final class WalRecovery {
     private int nextFileIndex;
     private int sharedEndIndex;
     private boolean sharedFileLost;
+    private boolean discardedFrame;
 
     /** Reads the first block of each file. A file of the wrong size counts as missing. */
     public WalRecovery(DirectoryContext context, long salt) throws IOException {
@@ -95,6 +96,11 @@ public final class WalRecovery {
         return sharedFileLost || !unusableFiles.isEmpty();
     }
 
+    /** Returns whether replay ended at the remains of a frame, which may have been durable. */
+    public boolean hasDiscardedFrame() {
+        return discardedFrame;
+    }
+
     /** The location of the next frame to write. */
     public WalCursor getCursor() {
         return cursor;
@@ -118,6 +124,7 @@ public final class WalRecovery {
         while (cursor.isAtEndOfFile() && replayNextFile(decoder)) {
             liveFiles.add(cursor.file());
         }
+        discardedFrame |= cursor.isAtEndOfFile() && firstSequences.containsValue(DAMAGED_FIRST_BLOCK);
         if (!liveFiles.isEmpty()) {
             // A killed process may have left its last write readable but not durable.
             try (FileHandle handle = openFile(liveFiles.getLast())) {
@@ -184,10 +191,13 @@ public final class WalRecovery {
         while (!next.isAtEndOfFile()) {
             FrameHeader header = FrameHeader.decodeHeader(content, next.position(), salt);
             if (header == null || header.sequence() != next.sequence()) {
+                discardedFrame =
+                        header == null && FrameHeader.isDamagedHeader(content, next.position(), next.sequence());
                 return;
             }
             if (!header.hasIntactPayload(content, next.position())) {
                 CodeProbes.recordHit("storage.torn_tail");
+                discardedFrame = true;
                 return;
             }
             ByteBuffer payload = content.slice(next.position() + FrameHeader.SIZE, header.payloadBytes());
@@ -198,6 +208,7 @@ public final class WalRecovery {
             metadataVersion = Math.max(metadataVersion, header.metadataVersion());
             next = next.skipFrame(header.getFrameBytes());
             cursor = next;
+            discardedFrame = false;
         }
     }
 

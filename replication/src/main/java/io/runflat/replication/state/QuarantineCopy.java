@@ -1,0 +1,94 @@
+package io.runflat.replication.state;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.EventLoop;
+import io.runflat.common.LogPosition;
+import io.runflat.storage.DataDirectory;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ReadStatus;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Copies the end of a log into its directory's quarantine, before that end is discarded. A forced election may have left
+ * the last copy of acknowledged records there. Owned by the shard's event loop.
+ */
+public final class QuarantineCopy {
+    private static final int MAX_READ_BYTES = 1 << 20;
+    private static final long RETRY_DELAY_MS = 10;
+
+    private final EventLoop loop;
+    private final DataDirectory directory;
+    private final PartitionLog log;
+    private final LogPosition end;
+    private final String fileName;
+    private final BooleanSupplier isCancelled;
+    private final Consumer<Boolean> callback;
+    private long nextOffset;
+    private long filePosition;
+
+    /** {@code callback} receives whether all readable batches from {@code startOffset} on are durable in the quarantine. */
+    public QuarantineCopy(
+            EventLoop loop,
+            DataDirectory directory,
+            PartitionLog log,
+            long startOffset,
+            BooleanSupplier isCancelled,
+            Consumer<Boolean> callback) {
+        this.loop = loop;
+        this.directory = directory;
+        this.log = log;
+        this.end = log.getEndPosition();
+        this.nextOffset = Math.max(startOffset, log.getStartOffset());
+        this.fileName =
+                "%s_%d_%d_%d_discarded.log".formatted(log.getPartitionId(), nextOffset, end.offset(), end.epoch());
+        this.isCancelled = isCancelled;
+        this.callback = callback;
+    }
+
+    public void startCopy() {
+        loop.execute(this::copyBatches);
+    }
+
+    private void copyBatches() {
+        nextOffset = Math.max(nextOffset, log.getStartOffset());
+        if (isCancelled.getAsBoolean()
+                || !log.getEndPosition().equals(end)
+                || directory.getHealth() == DirectoryHealth.FAILED) {
+            callback.accept(false);
+            return;
+        }
+        if (nextOffset >= end.offset()) {
+            callback.accept(true);
+            return;
+        }
+        ByteBuf batches = Unpooled.buffer();
+        // The copy must not fill the disk, which would stop the directory's other replicas.
+        ReadStatus status = directory.hasSpareSpace() ? readBatches(batches) : ReadStatus.PENDING;
+        if (batches.isReadable()) {
+            var _ = directory
+                    .writeQuarantinedFile(fileName, filePosition, batches.nioBuffer())
+                    .whenComplete((_, _) -> loop.execute(this::copyBatches));
+            filePosition += batches.readableBytes();
+            return;
+        }
+        if (status != ReadStatus.PENDING) {
+            nextOffset = UnreadableRanges.listRanges(log).stream()
+                    .filter(range -> range.containsOffset(nextOffset))
+                    .mapToLong(OffsetRange::endOffset)
+                    .findFirst()
+                    .orElse(nextOffset);
+        }
+        loop.scheduleMs(RETRY_DELAY_MS, this::copyBatches);
+    }
+
+    private ReadStatus readBatches(ByteBuf output) {
+        return log.read(nextOffset, end.offset(), MAX_READ_BYTES, true, (source, index, length, endOffset) -> {
+            output.writeBytes(source, index, length);
+            nextOffset = endOffset;
+        });
+    }
+}
