@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.storage.AbsentRange;
@@ -116,6 +117,33 @@ class BackfillTest {
         startThird();
 
         assertThirdHasAllRecords();
+    }
+
+    /** An image that showed it as complete and undamaged would release the quarantine, which may have the last copy. */
+    @Test
+    void leaderWithALostRangeIsCompleteOnlyOnceItsDamageIsInTheMetadata() throws IOException {
+        first.fileSystem.deleteIfExists(findSegmentFile(first, 1));
+        second.crash();
+        startThird();
+        cluster.incompleteReplicas = List.of(3);
+        cluster.electLeader(3, List.of(1, 3));
+        second.fileSystem.wipeDisk();
+        second.start();
+        cluster.publishImage();
+        cluster.waitUntil(() -> third.getLog().getDamage().findLostRange(0) != null);
+        cluster.scheduler.runForMs(20_000);
+        assertThat(third.getLog().getRanges().isComplete()).isTrue();
+        assertThat(cluster.proposals).noneMatch(BackfillTest::declaresThirdComplete);
+
+        third.reportedDamage = List.of(TestCluster.PARTITION_ID);
+        cluster.publishImage();
+        cluster.waitUntil(() -> cluster.proposals.stream().anyMatch(BackfillTest::declaresThirdComplete));
+    }
+
+    private static boolean declaresThirdComplete(Proposal proposal) {
+        return proposal.incompleteReplicas() != null
+                && proposal.isr().contains(3)
+                && !proposal.incompleteReplicas().contains(3);
     }
 
     @Test

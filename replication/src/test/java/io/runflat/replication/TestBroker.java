@@ -60,6 +60,7 @@ final class TestBroker {
 
     boolean clientsReverseRetries;
     boolean clientsHaveOtherPartitions;
+    List<PartitionId> reportedDamage;
     DirectoryHealth reportedHealth = DirectoryHealth.HEALTHY;
 
     private final SimulationScheduler scheduler;
@@ -162,7 +163,7 @@ final class TestBroker {
 
     BrokerInfo createInfo() {
         List<BrokerInfo.Directory> directories =
-                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, 0, null));
+                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, 0, reportedDamage));
         return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false, impairment);
     }
 

@@ -1,6 +1,7 @@
 package io.runflat.replication.state;
 
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -104,11 +105,23 @@ public final class ReplicaState {
         leaderHighWatermark = highWatermark;
     }
 
-    /** Returns whether the log has no absent or stale range, and would have no absent one after a crash. */
+    /**
+     * Returns whether the log has no absent or stale range, and would have no absent one after a crash. A lost range counts
+     * as absent until the metadata shows the damage, so that no image shows the replica as complete and undamaged.
+     */
     public boolean isComplete() {
         return log.getRanges().isComplete()
+                && !hasUnpublishedLoss()
                 && log.getRanges().getContiguousDurableOffset() >= log.getDurableOffset()
                 && log.getRanges().findStaleRange(0) == null;
+    }
+
+    private boolean hasUnpublishedLoss() {
+        if (log.getDamage().findLostRange(0) == null) {
+            return false;
+        }
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        return broker == null || !broker.hasDamagedReplica(getId());
     }
 
     /** Returns whether the metadata counts this log as a copy. An old disk and a replica that was added again are not admitted. */
