@@ -2,10 +2,7 @@ package io.runflat.server.node;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.ScheduledTask;
-import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
-import io.runflat.common.file.FileSystem.OpenMode;
-import io.runflat.common.file.ForwardingFileSystem;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.directory.DataDirectories;
 import java.io.IOException;
@@ -13,10 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,29 +26,16 @@ final class DirectoryOpener {
     private static final long CHECK_INTERVAL_MS = 500;
     private static final long PROGRESS_TIMEOUT_MS = 15_000;
 
-    /** Recovery opens each WAL file separately, so the opened files measure its progress. A recovery that waits for free space opens the same files again. */
-    private static final class Attempt extends ForwardingFileSystem {
+    private static final class Attempt {
         private final Path path;
-        /** Null once the directory is open. */
-        private volatile @Nullable Set<Path> openedFiles = ConcurrentHashMap.newKeySet();
-
-        private volatile boolean hasProgressed;
+        private final ProgressFileSystem fileSystem;
         private long stalledMs;
         private boolean hasEnded;
         private @Nullable DataDirectory directory;
 
         Attempt(Path path, FileSystem fileSystem) {
-            super(fileSystem);
             this.path = path;
-        }
-
-        @Override
-        public FileHandle openFile(Path file, OpenMode mode) throws IOException {
-            Set<Path> files = openedFiles;
-            if (files != null && files.add(file)) {
-                hasProgressed = true;
-            }
-            return super.openFile(file, mode);
+            this.fileSystem = new ProgressFileSystem(fileSystem);
         }
     }
 
@@ -80,7 +62,7 @@ final class DirectoryOpener {
             DataDirectories.open(
                             disk.path(),
                             disk.config(),
-                            attempt,
+                            attempt.fileSystem,
                             environment.shardLoops(),
                             disk.loops(),
                             random.split(),
@@ -92,7 +74,7 @@ final class DirectoryOpener {
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for an unused directory.
     private void handleResult(Attempt attempt, @Nullable DataDirectory directory, @Nullable Throwable error) {
-        attempt.openedFiles = null;
+        attempt.fileSystem.stopTracking();
         if (error instanceof IOException) {
             LOG.error(
                     "Cannot open data directory {}, so its replicas are offline until a restart. Check its mount and permissions: {}",
@@ -114,8 +96,8 @@ final class DirectoryOpener {
     private void checkProgress() {
         boolean hasOpenDirectory = !getOpenDirectories().isEmpty();
         for (Attempt attempt : attempts) {
-            attempt.stalledMs = attempt.hasProgressed || !hasOpenDirectory ? 0 : attempt.stalledMs + CHECK_INTERVAL_MS;
-            attempt.hasProgressed = false;
+            attempt.stalledMs =
+                    attempt.fileSystem.takeProgress() || !hasOpenDirectory ? 0 : attempt.stalledMs + CHECK_INTERVAL_MS;
             if (!attempt.hasEnded && attempt.stalledMs >= PROGRESS_TIMEOUT_MS) {
                 CodeProbes.recordHit("server.directory_open_timed_out");
                 LOG.error(

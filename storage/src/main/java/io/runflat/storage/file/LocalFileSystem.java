@@ -5,6 +5,7 @@ import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -160,6 +161,9 @@ public final class LocalFileSystem implements FileSystem {
                 return entries.map(entry -> entry.getFileName().toString())
                         .sorted()
                         .toList();
+            } catch (UncheckedIOException e) {
+                // An error after the directory was opened.
+                throw e.getCause();
             }
         });
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,25 @@ final class LocalFileSystemTest {
     private static long readAnonymousMemoryBytes() throws IOException {
         String status = Files.readString(Path.of("/proc/self/status"));
         return 1024 * Long.parseLong(status.replaceAll("(?s).*RssAnon:\\s*(\\d+).*", "$1"));
+    }
+
+    /** The {@code net} directory of a zombie process opens, and reading its entries fails. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @Timeout(30)
+    void errorDuringAListingIsAnIoException() throws Exception {
+        Process parent = new ProcessBuilder("sh", "-c", "sleep 0.5 & echo $!; exec sleep 30").start();
+        try {
+            Path zombie = Path.of("/proc", parent.inputReader().readLine());
+            while (!Files.readString(zombie.resolve("status")).contains("zombie")) {
+                Thread.sleep(10);
+            }
+
+            assertThatThrownBy(() -> fileSystem.listDirectory(zombie.resolve("net")))
+                    .isInstanceOf(IOException.class);
+        } finally {
+            parent.destroyForcibly();
+        }
     }
 
     @Test
