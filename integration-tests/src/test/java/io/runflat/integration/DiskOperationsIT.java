@@ -159,6 +159,15 @@ class DiskOperationsIT {
                 .map(line -> parseJson(line).get("value").getAsString())
                 .containsExactly("dumped7" + "-".repeat(1_000), "dumped8" + "-".repeat(1_000));
         assertThat(describeFiles(data)).isEqualTo(filesBefore);
+        try (var command = new ExternalCommand(
+                directory,
+                "sh",
+                "-c",
+                "exec \"$0\" log dump \"$1\" --records >/dev/full",
+                ExternalCommand.LAUNCHER,
+                data)) {
+            command.expectExitCode(1);
+        }
 
         Files.delete(filesBefore.keySet().stream()
                 .filter(file -> data.resolve("wal").equals(file.getParent()))

@@ -70,6 +70,19 @@ final class DirectoryInspectionTest {
     }
 
     @Test
+    void findsAMissingSegmentWithoutReadingBatches() throws IOException {
+        writeLog();
+        inspectDirectory().logs().getFirst().visitMissingRanges(createVisitor());
+        assertThat(corruptOffsets).isEmpty();
+
+        storage.fileSystem.deleteIfExists(storage.listFiles(".log").getFirst());
+        inspectDirectory().logs().getFirst().visitMissingRanges(createVisitor());
+
+        assertThat(corruptOffsets).startsWith(0L);
+        assertThat(verifiedOffsets).isEmpty();
+    }
+
+    @Test
     void reportsADamagedCheckpointAndRefusesOtherDirectories() throws IOException {
         writeLog();
         storage.fileSystem.corruptByte(storage.listFiles("checkpoint").getFirst(), 40);
@@ -90,7 +103,11 @@ final class DirectoryInspectionTest {
     }
 
     private void visitBatches(InspectedLog log, long fromOffset) throws IOException {
-        log.visitBatches(fromOffset, new BatchVisitor() {
+        log.visitBatches(fromOffset, createVisitor());
+    }
+
+    private BatchVisitor createVisitor() {
+        return new BatchVisitor() {
             @Override
             public boolean visitBatch(ByteBuf buffer, int index) {
                 return verifiedOffsets.add(RecordBatches.getBaseOffset(buffer, index));
@@ -105,6 +122,6 @@ final class DirectoryInspectionTest {
             public void visitCorruptRange(long startOffset, long endOffset) {
                 LongStream.range(startOffset, endOffset).forEach(corruptOffsets::add);
             }
-        });
+        };
     }
 }

@@ -105,9 +105,12 @@ final class DumpCommand extends OperatorCommand {
         List<InspectedLog> logs = directory.selectLogs(inspection);
         if (detail.hasBatches || detail.hasRecords) {
             for (InspectedLog log : logs) {
-                log.visitBatches(fromOffset, new Printer(log.getPartitionId()));
+                log.visitBatches(fromOffset, new Printer(log));
             }
         } else {
+            for (InspectedLog log : logs) {
+                log.visitMissingRanges(new Printer(log));
+            }
             printLogs(logs.stream().map(DumpCommand::describeLog).toList());
         }
         return hasFoundDamage ? NEGATIVE_EXIT_CODE : ExitCode.OK;
@@ -165,23 +168,24 @@ final class DumpCommand extends OperatorCommand {
     private final class Printer implements BatchVisitor {
         private final PartitionId partitionId;
         private final String topicId;
+        private final long firstOffset;
 
-        Printer(PartitionId partitionId) {
-            this.partitionId = partitionId;
+        Printer(InspectedLog log) {
+            this.partitionId = log.getPartitionId();
+            this.firstOffset = Math.max(fromOffset, log.getStartOffset());
             this.topicId = DirectoryOptions.formatTopicId(partitionId.topicId());
         }
 
         @Override
         public boolean visitBatch(ByteBuf buffer, int index) {
-            // The error of System.out means that the reader of a pipe has exited.
-            if (RecordBatches.getBaseOffset(buffer, index) > toOffset || System.out.checkError()) {
+            if (RecordBatches.getBaseOffset(buffer, index) > toOffset || hasOutputFailed()) {
                 return false;
             }
             if (detail.hasBatches) {
                 printBatch(buffer, index);
             } else {
                 DecodedRecord.decodeBatch(buffer, index).stream()
-                        .filter(record -> record.offset() >= fromOffset && record.offset() <= toOffset)
+                        .filter(record -> record.offset() >= firstOffset && record.offset() <= toOffset)
                         .forEach(this::printRecord);
             }
             return true;

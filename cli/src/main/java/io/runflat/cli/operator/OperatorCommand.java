@@ -51,7 +51,11 @@ abstract class OperatorCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws InterruptedException {
         try {
-            return runCommand();
+            int exitCode = runCommand();
+            if (hasOutputFailed()) {
+                throw new CommandException("Cannot write to standard output, so the output is incomplete");
+            }
+            return exitCode;
         } catch (CommandException | MalformedDataException | IOException e) {
             // The message of a FileSystemException is often only the path.
             String message = e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage());
@@ -69,6 +73,11 @@ abstract class OperatorCommand implements Callable<Integer> {
         } else {
             printText.accept(output);
         }
+    }
+
+    /** Both streams swallow their errors. */
+    final boolean hasOutputFailed() {
+        return spec.commandLine().getOut().checkError() || System.out.checkError();
     }
 
     final void printProgress(String line) {

@@ -66,6 +66,20 @@ public final class InspectedLog {
         }
     }
 
+    /** Visits the holes, and as corrupt the ranges whose file is missing or short. Reads no batch. */
+    public void visitMissingRanges(BatchVisitor visitor) throws IOException {
+        for (Extent extent : log.extents.listExtents(getStartOffset(), Long.MAX_VALUE)) {
+            long offset = Math.max(extent.startOffset(), getStartOffset());
+            if (!extent.isHeld()) {
+                while (offset < extent.endOffset()) {
+                    offset = visitHole(offset, extent.endOffset(), visitor);
+                }
+            } else if (!reader.hasCompleteFile(extent.segment())) {
+                visitor.visitCorruptRange(offset, extent.endOffset());
+            }
+        }
+    }
+
     /** Returns the end of the lost or absent range at {@code offset}. */
     private long visitHole(long offset, long holeEndOffset, BatchVisitor visitor) {
         OffsetRange lost = log.integrity.lostRanges.findRange(offset);
