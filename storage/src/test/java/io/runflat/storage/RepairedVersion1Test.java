@@ -51,6 +51,18 @@ final class RepairedVersion1Test {
         checkLogs();
     }
 
+    /** Only the header ties a segment of an earlier format to its name. */
+    @Test
+    void segmentWithTheHeaderOfAnotherIsNotServed() throws IOException {
+        for (Path segment : storage.listFiles(".log")) {
+            storage.fileSystem.corruptByte(segment, 15);
+        }
+
+        PartitionLog log = storage.startDirectory().findLog(2);
+
+        assertThat(storage.readOnce(log, 0, 1_000, Unpooled.buffer())).isEqualTo(ReadStatus.FAILED);
+    }
+
     @Test
     void replacesAStoredPlaceholder() {
         PartitionLog log = storage.startDirectory().findLog(2);

@@ -62,6 +62,46 @@ final class ScrubTest {
     }
 
     @Test
+    void rateCountsStoredBytes() throws IOException {
+        SimulatedStorage large = new SimulatedStorage(4);
+        large.config = StorageConfig.createDefault(1L << 30, 8L << 30).withScrub(new StorageConfig.Scrub(1 << 20, 1));
+        PartitionLog log = large.startDirectory().createLog(0);
+        int batchBytes = 8_000 | TestBatch.COMPRESSIBLE_REMAINDER;
+        large.appendCommittedBatches(log, 2_000, batchBytes);
+        long passCount = large.getStore(0).getScrubPassCount();
+        large.scheduler.runUntil(() -> large.getStore(0).getScrubPassCount() > passCount, INTERVAL_MS);
+        long storedBytes = large.fileSystem.getFileSize(large.listFiles(".log").getFirst());
+        assertThat(storedBytes).isLessThan(2_000L * batchBytes / 3);
+
+        long startMs = large.scheduler.getNowMs();
+        large.scheduler.runUntil(() -> large.getStore(0).getScrubPassCount() > passCount + 1, INTERVAL_MS);
+
+        long expectedMs = 1_000 * storedBytes / (1 << 20);
+        assertThat(large.scheduler.getNowMs() - startMs).isBetween(expectedMs * 8 / 10, expectedMs * 3 / 2);
+    }
+
+    @Test
+    void restoredSegmentIsUsedWithoutAReadOrAScrub() throws IOException {
+        Path backup = Path.of("/data/backup");
+        storage.fileSystem.deleteIfExists(segments.get(0));
+        storage.fileSystem.renameFile(segments.get(1), backup);
+        storage.config = storage.config.withScrub(StorageConfig.Scrub.DISABLED);
+        storage.startDirectory();
+        OffsetRange missing = getDamage().findCorruptRange(0);
+        getDamage().markLost(missing);
+        storage.scheduler.runForMs(5_000);
+
+        storage.fileSystem.renameFile(backup, segments.get(1));
+        storage.scheduler.runForMs(3_000);
+
+        OffsetRange firstSegment =
+                storage.findLog(0).getRanges().listHeldRanges().getFirst().range();
+        assertThat(missing.endOffset()).isGreaterThan(firstSegment.endOffset());
+        assertThat(getDamage().findCorruptRange(0)).isEqualTo(firstSegment);
+        assertThat(getDamage().findLostRange(0)).isEqualTo(firstSegment);
+    }
+
+    @Test
     void keepsItsRateAndInterval() throws IOException {
         storage.startDirectory();
         long startMs = storage.scheduler.getNowMs();

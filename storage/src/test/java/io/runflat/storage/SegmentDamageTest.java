@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The rows of the recovery decision table that concern segments and indexes, which are checked when they are read. */
 final class SegmentDamageTest {
     private static final int SEGMENT_HEADER_SIZE = 16;
+    private static final int TRAILER_SIZE = 4;
     private static final int BATCH_SIZE = 333;
 
     private final SimulatedStorage storage = new SimulatedStorage(2).startDirectory();
@@ -41,11 +42,12 @@ final class SegmentDamageTest {
         }
     }
 
-    /** Base offset, length, leader epoch, magic, checksum and payload. */
+    /** Base offset, length, leader epoch, magic, checksum, payload and trailer. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 7, 8, 11, 15, 16, 18, 200})
+    @ValueSource(ints = {0, 7, 8, 11, 15, 16, 18, 200, BATCH_SIZE})
     void corruptBatchIsNeverServedAndIsRepaired(int positionInBatch) throws IOException {
-        storage.fileSystem.corruptByte(segment, SEGMENT_HEADER_SIZE + 2 * BATCH_SIZE + positionInBatch);
+        storage.fileSystem.corruptByte(
+                segment, SEGMENT_HEADER_SIZE + 2 * (BATCH_SIZE + TRAILER_SIZE) + positionInBatch);
         PartitionLog log = restartWithListener();
 
         assertThat(storage.readToEnd(log, 0)).isEqualTo(TestBatch.encodeBatches(batches.subList(0, 2)));

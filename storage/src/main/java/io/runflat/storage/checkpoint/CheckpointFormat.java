@@ -17,13 +17,15 @@ final class CheckpointFormat {
 
     static final byte SUMMARY = 4;
 
-    /** The number of preceding records that belong to the log, and its state. The type implies format version 2, so that a damaged header record loses no log. */
-    static final byte LOG = 5;
+    /** Like {@link #LOG}, in format version 2. */
+    static final byte VERSION_2_LOG = 5;
 
     static final byte HISTORY = 6;
 
     /** A piece of the snapshot that the log is receiving. */
     static final byte RECEIVED_HISTORY = 7;
+    /** The number of preceding records that belong to the log, and its state. The type implies format version 3, so that a damaged header record loses no log. */
+    static final byte LOG = 8;
 
     private CheckpointFormat() {}
 

@@ -101,15 +101,18 @@ public final class CheckpointReader {
             case CheckpointFormat.BATCHES -> parts.addRun(body);
             case CheckpointFormat.HISTORY -> parts.addHistoryPiece(body);
             case CheckpointFormat.RECEIVED_HISTORY -> parts.addReceivedHistoryPiece(body);
-            case CheckpointFormat.VERSION_1_LOG, CheckpointFormat.LOG -> {
-                if (body.readInt() == parts.getRecordCount()) {
-                    replayer.restoreImage(
-                            body, parts, type == CheckpointFormat.LOG ? FormatVersion.CURRENT : FormatVersion.FIRST);
-                }
-                parts = replayer.createImageParts();
-            }
+            case CheckpointFormat.VERSION_1_LOG -> restoreLog(body, FormatVersion.FIRST);
+            case CheckpointFormat.VERSION_2_LOG -> restoreLog(body, FormatVersion.SECOND);
+            case CheckpointFormat.LOG -> restoreLog(body, FormatVersion.CURRENT);
             case CheckpointFormat.SUMMARY -> summary = CheckpointSummary.decodeSummary(body);
             default -> throw new IOException(path + " has the unknown record type " + type);
         }
+    }
+
+    private void restoreLog(ByteBuf body, int formatVersion) throws IOException {
+        if (body.readInt() == parts.getRecordCount()) {
+            replayer.restoreImage(body, parts, formatVersion);
+        }
+        parts = replayer.createImageParts();
     }
 }

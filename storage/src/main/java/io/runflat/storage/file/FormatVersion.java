@@ -6,7 +6,10 @@ import java.nio.file.Path;
 /** The format versions of a data directory's files. A release writes {@link #CURRENT} and reads all earlier ones. */
 public final class FormatVersion {
     public static final int FIRST = 1;
-    public static final int CURRENT = 2;
+    /** The last version whose segments have no trailers. */
+    public static final int SECOND = 2;
+
+    public static final int CURRENT = 3;
 
     private FormatVersion() {}
 

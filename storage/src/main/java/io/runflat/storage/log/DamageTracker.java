@@ -24,7 +24,7 @@ import org.slf4j.event.Level;
 /** Records what reads, the scrub and repairs find in one log. Owned by the shard's event loop. */
 final class DamageTracker implements LogDamage {
     private static final Logger LOGGER = LoggerFactory.getLogger(DamageTracker.class);
-    /** Reads of a damaged range go to the disk at most this often, which finds a file that was restored. */
+    /** A corrupt range is read again at most this often, which finds a file that was restored. */
     private static final long RECHECK_INTERVAL_MS = 1_000;
 
     /** Keeps a description near 26 KiB. A range with more sequences takes several. */
@@ -36,6 +36,9 @@ final class DamageTracker implements LogDamage {
     private final LogState state;
     private final LogIntegrity integrity;
     private long nextRecheckMs = Long.MIN_VALUE;
+    private long nextSweepMs;
+    private long sweepOffset;
+    private boolean sweepRunning;
 
     DamageTracker(JournaledLog log, Runnable onFirstCorruption) {
         this.log = log;
@@ -43,6 +46,7 @@ final class DamageTracker implements LogDamage {
         this.onFirstCorruption = onFirstCorruption;
         this.state = log.state;
         this.integrity = state.integrity;
+        this.nextSweepMs = shard.getTickTimeMs() + RECHECK_INTERVAL_MS;
     }
 
     @Override
@@ -95,7 +99,8 @@ final class DamageTracker implements LogDamage {
     ReadStatus checkOffset(Extent extent, long offset) {
         boolean isCorrupt = extent.isHeld() && integrity.corruptRanges.containsOffset(offset);
         if (isCorrupt && shard.getTickTimeMs() >= nextRecheckMs) {
-            recheckExtent(extent, offset, null);
+            nextRecheckMs = shard.getTickTimeMs() + RECHECK_INTERVAL_MS;
+            recheckExtent(extent, offset, null, () -> {});
         }
         if (integrity.lostRanges.containsOffset(offset)) {
             return ReadStatus.LOST;
@@ -104,6 +109,24 @@ final class DamageTracker implements LogDamage {
             return ReadStatus.ABSENT;
         }
         return isCorrupt ? ReadStatus.FAILED : null;
+    }
+
+    /** Reads the start of the next corrupt range again, so that a restored file is used even if no consumer asks for it. */
+    void recheckNextRange() {
+        if (sweepRunning || shard.getTickTimeMs() < nextSweepMs) {
+            return;
+        }
+        OffsetRange range = integrity.corruptRanges.findRange(sweepOffset);
+        long offset = range == null ? 0 : Math.max(sweepOffset, range.startOffset());
+        Extent extent = state.extents.findNextHeldExtent(offset);
+        if (range == null || extent == null) {
+            sweepOffset = 0;
+            nextSweepMs = shard.getTickTimeMs() + RECHECK_INTERVAL_MS;
+            return;
+        }
+        sweepOffset = Math.min(range.endOffset(), extent.endOffset());
+        sweepRunning = true;
+        recheckExtent(extent, Math.max(offset, extent.startOffset()), null, () -> sweepRunning = false);
     }
 
     /** Verifies the batch at {@code offset}, unless it is the first of its segment. */
@@ -167,24 +190,28 @@ final class DamageTracker implements LogDamage {
     }
 
     /** Continues as long as it finds intact batches where corruption was known. */
-    private void recheckExtent(Extent extent, long offset, @Nullable IndexEntry startHint) {
-        nextRecheckMs = shard.getTickTimeMs() + RECHECK_INTERVAL_MS;
+    private void recheckExtent(Extent extent, long offset, @Nullable IndexEntry startHint, Runnable onFinished) {
         var query = new SegmentQuery.Verify(
                 offset, startHint, extent.endOffset(), shard.config.segments().ioBytes() / 4);
         verifyExtent(extent, query, false, result -> {
             if (result instanceof ReadResult.Verified verified
                     && verified.corruptRanges().isEmpty()) {
                 long nextOffset = Math.max(offset, verified.end().offset());
-                if (nextOffset < extent.endOffset() && integrity.corruptRanges.containsOffset(nextOffset)) {
-                    recheckExtent(extent, nextOffset, verified.end());
+                OffsetRange next = integrity.corruptRanges.findRange(nextOffset);
+                if (next != null && Math.max(nextOffset, next.startOffset()) < extent.endOffset()) {
+                    IndexEntry hint = next.containsOffset(nextOffset) ? verified.end() : null;
+                    nextRecheckMs = shard.getTickTimeMs() + RECHECK_INTERVAL_MS;
+                    recheckExtent(extent, Math.max(nextOffset, next.startOffset()), hint, onFinished);
+                    return;
                 }
             }
+            onFinished.run();
         });
     }
 
     private void addCorruptRange(long startOffset, long endOffset) {
         boolean isFirst = !integrity.isDamaged();
-        if (!integrity.corruptRanges.addRange(startOffset, endOffset)) {
+        if (!integrity.addCorruptRange(startOffset, endOffset)) {
             return;
         }
         CodeProbes.recordHit("storage.segment_corruption");

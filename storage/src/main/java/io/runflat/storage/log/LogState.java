@@ -296,7 +296,7 @@ public final class LogState {
     void recordMissingSegment(Segment segment) {
         for (Extent extent : extents.listExtents(segment.baseOffset(), segment.endOffset())) {
             if (extent.isHeld() && extent.segment().id() == segment.id()) {
-                integrity.corruptRanges.addRange(Math.max(extent.startOffset(), firstBatchOffset), extent.endOffset());
+                integrity.addCorruptRange(Math.max(extent.startOffset(), firstBatchOffset), extent.endOffset());
             }
         }
     }

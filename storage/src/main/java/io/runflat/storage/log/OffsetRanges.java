@@ -4,17 +4,16 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.storage.OffsetRange;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** A set of offsets, as disjoint ranges that do not touch. */
 final class OffsetRanges {
-    /** Bounds the memory and the WAL entry. A range that is dropped for this limit is found again by the next read. */
-    static final int MAX_RANGE_COUNT = 256;
-
     private final NavigableMap<Long, OffsetRange> rangesByEndOffset = new TreeMap<>();
 
     boolean isEmpty() {
@@ -57,9 +56,6 @@ final class OffsetRanges {
             return false;
         }
         removeRange(merged.startOffset(), merged.endOffset());
-        while (rangesByEndOffset.size() >= MAX_RANGE_COUNT) {
-            rangesByEndOffset.pollLastEntry();
-        }
         putRange(merged.startOffset(), merged.endOffset());
         return true;
     }
@@ -76,6 +72,21 @@ final class OffsetRanges {
             changed = true;
         }
         return changed;
+    }
+
+    /** Adds the shortest gaps to the set until it has at most {@code maxCount} ranges. */
+    void mergeNearestRanges(int maxCount) {
+        if (rangesByEndOffset.size() > maxCount) {
+            rangesByEndOffset.values().stream()
+                    .gather(Gatherers.windowSliding(2))
+                    .map(pair -> new OffsetRange(
+                            /* startOffset= */ pair.getFirst().endOffset(),
+                            /* endOffset= */ pair.getLast().startOffset()))
+                    .sorted(Comparator.comparingLong(gap -> gap.endOffset() - gap.startOffset()))
+                    .limit(rangesByEndOffset.size() - maxCount)
+                    .toList()
+                    .forEach(gap -> addRange(gap.startOffset(), gap.endOffset()));
+        }
     }
 
     void encodeRanges(ByteBuf output) {

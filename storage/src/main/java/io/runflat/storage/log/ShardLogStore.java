@@ -53,6 +53,7 @@ public final class ShardLogStore implements LogStore {
     private final SlicedWork retentionChecks;
     private final AtomicBoolean checkpointRequested = new AtomicBoolean();
     private long lastRetentionMs;
+    private int recheckIndex;
     private long appliedClockStepMs;
 
     private volatile long backlogBytes;
@@ -246,6 +247,7 @@ public final class ShardLogStore implements LogStore {
         delayProbe.setAppending(submitter.hasAppendedWithin(RECENT_APPEND_NANOS));
         flusher.flushLargestLogs(logs.values().stream().map(log -> log.core));
         scrubber.runTick();
+        recheckDamagedLog();
         damagePublisher.persistChanges();
         if (shard.getTickTimeMs() - lastRetentionMs >= config.timing().retentionCheckMs()) {
             lastRetentionMs = shard.getTickTimeMs();
@@ -289,6 +291,18 @@ public final class ShardLogStore implements LogStore {
                 submitter.getStallNanos(loop.getClock().getMonotonicNanos()));
         if (status.isFull() && walStallMs >= config.timing().stallTimeoutMs()) {
             shard.deleteSegmentsBeforeDurable();
+        }
+    }
+
+    /** One log per tick, which bounds the reads. */
+    private void recheckDamagedLog() {
+        List<PartitionId> damaged = damagePublisher.getDamagedPartitions();
+        if (!damaged.isEmpty()) {
+            recheckIndex = (recheckIndex + 1) % damaged.size();
+            WalBackedLog log = logs.get(damaged.get(recheckIndex));
+            if (log != null) {
+                log.damage.recheckNextRange();
+            }
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.OptionalLong;
  * @param writeTimeMs an upper bound, by the {@link ClusterClock}, of the time at which the last batch was committed
  * @param firstSharedIndex the oldest shared file that a reference names, if {@code sharedBytes} is positive
  * @param sharedBytes the size of the batches in shared files, each rounded up to a block
+ * @param hasTrailers whether a {@link Trailer} follows each plain batch and compressed block, as from format version 3 on
  */
 public record Segment(
         PartitionId partitionId,
@@ -40,7 +41,8 @@ public record Segment(
         long writeTimeMs,
         CompactionState compaction,
         int firstSharedIndex,
-        long sharedBytes) {
+        long sharedBytes,
+        boolean hasTrailers) {
     static final int HEADER_SIZE = 16;
 
     /** No batch starts with this byte, because its base offset is not negative. */
@@ -72,7 +74,8 @@ public record Segment(
                 ClusterClock.UNKNOWN_TIME_MS,
                 CompactionState.NOT_COMPACTED,
                 0,
-                0);
+                0,
+                true);
     }
 
     static Segment decodeSegment(PartitionId partitionId, ByteBuf input, int formatVersion) {
@@ -90,7 +93,8 @@ public record Segment(
                 input.readLong(),
                 formatVersion == FormatVersion.FIRST ? CompactionState.NOT_COMPACTED : CompactionState.readFrom(input),
                 input.readInt(),
-                input.readLong());
+                input.readLong(),
+                formatVersion > FormatVersion.SECOND && input.readBoolean());
         checkFormat(
                 segment.indexIntervalBytes > 0
                         && segment.endPosition >= 0
@@ -110,7 +114,7 @@ public record Segment(
         output.writeLong(maxTimestampMs).writeInt(maxBatchBytes).writeInt(indexIntervalBytes);
         output.writeLong(createdMs).writeLong(writeTimeMs);
         compaction.writeTo(output);
-        output.writeInt(firstSharedIndex).writeLong(sharedBytes);
+        output.writeInt(firstSharedIndex).writeLong(sharedBytes).writeBoolean(hasTrailers);
     }
 
     public boolean canReference(int sharedFileIndex, StorageConfig.Sharing config) {
@@ -151,7 +155,8 @@ public record Segment(
                 times.writeTimeMs(),
                 times.compaction(),
                 firstSharedIndex,
-                sharedBytes);
+                sharedBytes,
+                hasTrailers);
     }
 
     /**
@@ -174,6 +179,11 @@ public record Segment(
         } catch (IndexOutOfBoundsException | NumberFormatException e) {
             return OptionalLong.empty();
         }
+    }
+
+    /** Returns whether {@code file} starts with the header of another segment. */
+    boolean hasForeignHeader(ByteBuf file) {
+        return file.getInt(0) == DATA_MAGIC && file.getLong(HEADER_SIZE - Long.BYTES) != id;
     }
 
     ByteBuffer createDataHeader() {

@@ -83,10 +83,11 @@ final class SegmentAppend {
             }
             if (compresses && reference == null && pending.canAddBatch(buffer, index)) {
                 pending.addBatch(view, viewIndex, size);
-            } else {
-                output.putBytes(
-                        reference != null ? reference.encodeReference(segment.id()) : view.slice(viewIndex, size));
+            } else if (reference != null) {
+                output.putBytes(reference.encodeReference(segment.id()));
                 indexBatch(buffer, index, output.getPosition());
+            } else {
+                writeBatch(buffer, index, view.slice(viewIndex, size), output);
             }
             index += size;
         }
@@ -101,9 +102,8 @@ final class SegmentAppend {
         } else {
             ByteBuf batches = pending.getBatches();
             for (int index = 0; index < batches.capacity(); index += RecordBatches.getSize(batches, index)) {
-                indexBatch(batches, index, output.getPosition() + index + RecordBatches.getSize(batches, index));
+                writeBatch(batches, index, batches.nioBuffer(index, RecordBatches.getSize(batches, index)), output);
             }
-            output.putBytes(batches.nioBuffer());
         }
         pending.clearBatches();
     }
@@ -123,7 +123,8 @@ final class SegmentAppend {
                 ClusterClock.UNKNOWN_TIME_MS,
                 segment.compaction(),
                 firstSharedIndex,
-                sharedBytes);
+                sharedBytes,
+                segment.hasTrailers());
     }
 
     /** Returns null if the batch must be copied. */
@@ -147,9 +148,19 @@ final class SegmentAppend {
         return reference;
     }
 
+    private void writeBatch(ByteBuf buffer, int index, ByteBuffer batch, BlockWriter output) throws IOException {
+        ByteBuffer trailer = Trailer.encodeTrailer(segment, batch.slice(batch.position(), RecordBatches.HEADER_SIZE));
+        output.putBytes(batch);
+        output.putBytes(trailer);
+        indexBatch(buffer, index, output.getPosition());
+    }
+
     private void writeBlock(BlockHeader header, ByteBuffer payload, BlockWriter output) throws IOException {
-        output.putBytes(header.encodeHeader());
+        ByteBuffer encodedHeader = header.encodeHeader();
+        ByteBuffer trailer = Trailer.encodeTrailer(segment, encodedHeader);
+        output.putBytes(encodedHeader);
         output.putBytes(payload);
+        output.putBytes(trailer);
         indexRecord(header.endOffset(), output.getPosition(), header.batchBytes(), header.maxTimestampMs());
     }
 

@@ -91,7 +91,8 @@ public final class SegmentFiles {
                 ClusterClock.UNKNOWN_TIME_MS,
                 CompactionState.NOT_COMPACTED,
                 0,
-                0);
+                0,
+                true);
     }
 
     void recordUnsyncedWrite(Segment segment) {

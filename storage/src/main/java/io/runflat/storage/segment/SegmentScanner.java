@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Iterates over the batches, references and compressed blocks of an extent, and verifies every byte. The batch checksum omits three fields: the base offset
  * must continue the previous batch, the leader epoch must match the epoch history, and a wrong length fails the checksum.
- * A missing or short file looks like corruption. Only {@link #loadBatch} reads a referenced batch or decompresses a block.
+ * A {@link Trailer} shows that the bytes were written for this segment. A missing, short or foreign file looks like corruption. Only {@link #loadBatch} reads a referenced batch or decompresses a block.
  * The "current batch" of a block is all of its batches.
  */
 final class SegmentScanner implements Closeable {
@@ -33,7 +33,11 @@ final class SegmentScanner implements Closeable {
     private final ReadBuffer readBuffer;
     private final int maxReadBytes;
     private final @Nullable FileHandle file;
+    private final int trailerBytes;
     private int readBytes;
+    /** Null until the header is read, which only a segment without trailers needs. */
+    private @Nullable Boolean foreignFile;
+
     private @Nullable SegmentIndex index;
     private ByteBuf window = Unpooled.EMPTY_BUFFER;
     private long windowPosition;
@@ -59,6 +63,7 @@ final class SegmentScanner implements Closeable {
         this.readBuffer = readBuffer;
         this.maxReadBytes = readBytes;
         this.readBytes = scaleReadBytes(segment, readBytes);
+        this.trailerBytes = segment.hasTrailers() ? Trailer.SIZE : 0;
         this.file = openIfPresent(context, segment);
     }
 
@@ -97,6 +102,11 @@ final class SegmentScanner implements Closeable {
             return block.batchBytes();
         }
         return reference != null ? reference.sizeBytes() : RecordBatches.getSize(window, batchIndex);
+    }
+
+    /** What the current batch or block takes on the disk. */
+    int getStoredBytes() {
+        return block != null ? block.getStoredBytes() : getBatchBytes();
     }
 
     long getBatchTimestampMs() {
@@ -188,7 +198,7 @@ final class SegmentScanner implements Closeable {
 
     /** Returns where verified reading can resume after the batch at the next offset turned out to be corrupt. */
     IndexEntry findEndOfCorruption() throws IOException {
-        if (file == null) {
+        if (file == null || isForeignFile()) {
             return new IndexEntry(segment.endOffset(), segment.endPosition(), segment.maxTimestampMs());
         }
         return endOfBrokenContent != null ? endOfBrokenContent : getIndex().findEntryAbove(nextOffset);
@@ -196,7 +206,7 @@ final class SegmentScanner implements Closeable {
 
     /** Moves to the next batch. Returns false at the end, at corruption, or where a read is needed but not allowed. */
     boolean nextBatch(boolean allowRead) throws IOException {
-        if (isAtEnd()) {
+        if (isAtEnd() || isForeignFile()) {
             return false;
         }
         long position = nextPosition;
@@ -217,14 +227,14 @@ final class SegmentScanner implements Closeable {
         int size = RecordBatches.getSize(window, toIndex(position));
         if (size < RecordBatches.HEADER_SIZE
                 || size > segment.maxBatchBytes()
-                || !loadRange(position, size, allowRead)) {
+                || !loadRecord(position, RecordBatches.HEADER_SIZE, size, allowRead)) {
             return false;
         }
         if (!isExpectedBatch(window, toIndex(position), toIndex(position) + size, nextOffset, epochs)) {
             return false;
         }
         batchIndex = toIndex(position);
-        seekTo(RecordBatches.getEndOffset(window, batchIndex), position + size);
+        seekTo(RecordBatches.getEndOffset(window, batchIndex), position + size + trailerBytes);
         return true;
     }
 
@@ -260,14 +270,14 @@ final class SegmentScanner implements Closeable {
                 || header.baseOffset() > nextOffset
                 || header.endOffset() <= nextOffset
                 || header.endOffset() > segment.endOffset()
-                || !loadRange(position, header.getStoredBytes(), allowRead)
+                || !loadRecord(position, BlockHeader.SIZE, header.getStoredBytes(), allowRead)
                 || !header.isExpectedBlock(window, toIndex(position), window.capacity(), epochs, extent.endOffset())) {
             return false;
         }
         block = header;
         batchIndex = toIndex(position);
         previousPosition = nextPosition;
-        seekTo(header.endOffset(), position + header.getStoredBytes());
+        seekTo(header.endOffset(), position + header.getStoredBytes() + trailerBytes);
         return true;
     }
 
@@ -290,6 +300,26 @@ final class SegmentScanner implements Closeable {
         // The history has no epoch for batches below the start of the log, which are skipped but never served.
         int epoch = epochs.findEpochOfOffset(baseOffset);
         return epoch < 0 || epoch == RecordBatches.getLeaderEpoch(buffer, index);
+    }
+
+    /** Loads a plain batch or a block, and verifies its trailer. */
+    private boolean loadRecord(long position, int headerBytes, int sizeBytes, boolean allowRead) throws IOException {
+        return loadRange(position, sizeBytes + trailerBytes, allowRead)
+                && (!segment.hasTrailers()
+                        || Trailer.isExpectedTrailer(segment, window, toIndex(position), headerBytes, sizeBytes));
+    }
+
+    private boolean isForeignFile() throws IOException {
+        if (segment.hasTrailers() || file == null) {
+            return false;
+        }
+        if (foreignFile == null) {
+            window = Unpooled.EMPTY_BUFFER;
+            ByteBuffer buffer = readBuffer.prepareBuffer(FileSystem.BLOCK_SIZE);
+            foreignFile = file.read(buffer, 0) >= Segment.HEADER_SIZE
+                    && segment.hasForeignHeader(Unpooled.wrappedBuffer(buffer.flip()));
+        }
+        return foreignFile;
     }
 
     private boolean loadRange(long position, int length, boolean allowRead) throws IOException {

@@ -8,6 +8,9 @@ import java.util.TreeMap;
 
 /** Runs one {@link SegmentQuery.Verify}, and derives the index slots of the batches that it passes. */
 final class SegmentVerifier {
+    /** Bounds the time for which one query decompresses, as a multiple of its size. */
+    private static final int MAX_COMPRESSION_RATIO = 64;
+
     private final SegmentScanner scanner;
     private final Extent extent;
     private final Segment segment;
@@ -33,6 +36,7 @@ final class SegmentVerifier {
 
     ReadResult.Verified verifyBatches() throws IOException {
 
+        scanner.disableReadScaling();
         IndexEntry hint = query.startHint();
         boolean usesHint = hint != null && canContinueAt(hint);
         // An entry at the hint's offset could skip corrupt padding.
@@ -81,7 +85,7 @@ final class SegmentVerifier {
                 Math.max(cursor.maxTimestampMs(), scanner.getBatchTimestampMs()));
         if (isInResult()) {
             startOffset = Math.min(startOffset, cursor.offset());
-            readBytes += scanner.getBatchBytes();
+            readBytes += Math.max(scanner.getStoredBytes(), scanner.getBatchBytes() / MAX_COMPRESSION_RATIO);
             if (scanner.isAtPlaceholder()) {
                 corruptRanges.add(new ReadResult.Corrupt(cursor.offset(), end.offset(), true));
             }

@@ -2,6 +2,8 @@ package io.runflat.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.storage.OffsetRange;
 import java.util.BitSet;
 import java.util.SplittableRandom;
@@ -34,12 +36,23 @@ final class OffsetRangesTest {
     }
 
     @Test
-    void keepsTheNewRangeAtTheLimit() {
-        for (long offset = 0; offset < 10 * OffsetRanges.MAX_RANGE_COUNT; offset += 2) {
-            ranges.addRange(offset, offset + 1);
-            assertThat(ranges.containsOffset(offset)).isTrue();
+    void forgetsNoDamageAboveTheLimit() {
+        LogIntegrity integrity = new LogIntegrity();
+        long endOffset = 30L * LogIntegrity.MAX_CORRUPT_RANGE_COUNT;
+        integrity.addCorruptRange(2 * endOffset, 2 * endOffset + 1);
+        for (long offset = 0; offset < endOffset; offset += 10) {
+            assertThat(integrity.addCorruptRange(offset, offset + 1)).isTrue();
+            integrity.lostRanges.addRange(offset, offset + 1);
         }
-        assertThat(ranges.containsOffset(0)).isTrue();
-        assertThat(ranges.containsOffset(4 * OffsetRanges.MAX_RANGE_COUNT)).isFalse();
+
+        for (long offset = 0; offset < endOffset; offset += 10) {
+            assertThat(integrity.corruptRanges.containsOffset(offset)).isTrue();
+            assertThat(integrity.lostRanges.findRange(offset)).isEqualTo(new OffsetRange(offset, offset + 1));
+        }
+        assertThat(integrity.corruptRanges.findRange(endOffset))
+                .isEqualTo(new OffsetRange(2 * endOffset, 2 * endOffset + 1));
+        ByteBuf encoded = Unpooled.buffer();
+        integrity.corruptRanges.encodeRanges(encoded);
+        assertThat(encoded.readInt()).isEqualTo(LogIntegrity.MAX_CORRUPT_RANGE_COUNT);
     }
 }

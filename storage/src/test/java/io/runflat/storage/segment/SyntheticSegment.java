@@ -43,7 +43,8 @@ public final class SyntheticSegment {
                 0,
                 CompactionState.NOT_COMPACTED,
                 0,
-                0);
+                0,
+                false);
         createSparseFile(SegmentFiles.getDataPath(context, segment), Blocks.alignUp(segment.endPosition()));
         createSparseFile(
                 SegmentFiles.getIndexPath(context, segment), (sizeBytes / intervalBytes + 1) * IndexEntry.SIZE);
