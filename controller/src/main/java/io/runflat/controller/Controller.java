@@ -193,7 +193,10 @@ public final class Controller {
         branchId = random.nextInt(1, VersionStamp.MAX_BRANCH_ID + 1);
         LOG.info("Controller {} leads term {} at metadata version {}", config.nodeId(), term, committed.getVersion());
         writer = createWriter();
-        if (brokerHistories.findStopReason(writer) == null) {
+        if (committed.getVersion() > 0
+                && config.acceptedLossVersion() > committed.getHistory().acceptedLossVersion()) {
+            LossAcceptance.acceptLoss(config, writer);
+        } else if (brokerHistories.findStopReason(writer) == null) {
             startActiveController(writer);
         } else {
             updateActiveController();

@@ -16,6 +16,7 @@ import java.util.SortedMap;
  * @param leaderRebalanceIntervalMs the time between two batches of such handovers
  * @param witnessIntervalMs how often the directories' durable sequence numbers are persisted
  * @param heapBytes the maximum heap, which limits the metadata
+ * @param acceptedLossVersion the highest metadata version whose loss the operator accepts, or 0
  */
 public record ControllerConfig(
         int nodeId,
@@ -28,7 +29,8 @@ public record ControllerConfig(
         long leaderRebalanceIntervalMs,
         long witnessIntervalMs,
         SubstituteConfig substitutes,
-        long heapBytes) {
+        long heapBytes,
+        long acceptedLossVersion) {
     public static final long DEFAULT_SESSION_TIMEOUT_MS = 1_500;
     public static final long UNLIMITED_RECOVERY_WAIT_MS = -1;
     public static final long DEFAULT_RECOVERY_WAIT_MS = UNLIMITED_RECOVERY_WAIT_MS;
@@ -59,10 +61,19 @@ public record ControllerConfig(
                 DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 DEFAULT_WITNESS_INTERVAL_MS,
                 substitutes,
-                DEFAULT_HEAP_BYTES);
+                DEFAULT_HEAP_BYTES,
+                /* acceptedLossVersion= */ 0);
     }
 
     public ControllerConfig withHeapBytes(long newHeapBytes) {
+        return createCopy(newHeapBytes, acceptedLossVersion);
+    }
+
+    public ControllerConfig withAcceptedLossVersion(long version) {
+        return createCopy(heapBytes, version);
+    }
+
+    private ControllerConfig createCopy(long newHeapBytes, long newAcceptedLossVersion) {
         return new ControllerConfig(
                 nodeId,
                 clusterId,
@@ -74,6 +85,7 @@ public record ControllerConfig(
                 leaderRebalanceIntervalMs,
                 witnessIntervalMs,
                 substitutes,
-                newHeapBytes);
+                newHeapBytes,
+                newAcceptedLossVersion);
     }
 }

@@ -5,6 +5,7 @@ import static io.runflat.controller.TestCluster.SECOND_CONTROLLER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.log.VersionStamp;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
@@ -12,6 +13,7 @@ import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.testkit.fuzz.RawPeer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -98,6 +100,56 @@ class DivergedHistoryTest {
 
         cluster.createPartition("later", 1, 2, 3);
         assertThat(cluster.getBroker(1).lifecycle.getImage().topicsByName()).containsKey("later");
+    }
+
+    @Test
+    void acceptedLossAdmitsRestartedBrokersAndRepeatsNoEpochOrProducerId() {
+        PartitionId partitionId = cluster.createPartition("older", 1, 2, 3);
+        allocateProducerIds();
+        TestLog backup = copyLog();
+        cluster.restartBroker(1);
+        long lostProducerId = allocateProducerIds();
+        cluster.createPartition("newer", 1, 2, 3);
+        PartitionInfo lostPartition = cluster.getPartition(partitionId);
+        TestBroker running = cluster.getBroker(1);
+        ClusterImage lostImage = running.lifecycle.getImage();
+
+        cluster.acceptedLossVersion = cluster.getImage().version();
+        cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
+        cluster.waitUntil(() -> !running.fatalErrors.isEmpty(), 1_000);
+        IntStream.rangeClosed(1, 3).forEach(cluster::restartBroker);
+
+        assertThat(running.fatalErrors).singleElement().asString().contains("Restart the broker");
+        assertThat(running.lifecycle.getImage()).isEqualTo(lostImage);
+        assertThat(cluster.getBroker(1).getEpoch()).isGreaterThan(running.getEpoch());
+        assertThat(cluster.getImage().overrides().retainsUnassignedLogs(1)).isTrue();
+        assertThat(allocateProducerIds()).isGreaterThanOrEqualTo(lostProducerId + 1_000);
+        PartitionInfo partition = cluster.getPartition(partitionId);
+        assertThat(partition.recovering()).isTrue();
+        assertThat(partition.leaderEpoch()).isGreaterThan(lostPartition.leaderEpoch());
+        assertThat(partition.partitionEpoch()).isGreaterThan(lostPartition.partitionEpoch());
+
+        cluster.electController(SECOND_CONTROLLER);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(cluster.getPartition(partitionId))
+                .as("a loss is accepted once")
+                .isEqualTo(partition);
+    }
+
+    @Test
+    void brokerAboveTheAcceptedVersionIsRefused() {
+        TestLog backup = copyLog();
+        cluster.createPartition("newer", 1, 2, 3);
+        cluster.acceptedLossVersion = cluster.getImage().version() - 1;
+        IntStream.rangeClosed(1, 3).forEach(id -> cluster.getBroker(id).process.crash());
+        cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
+
+        TestBroker broker =
+                cluster.startBroker(1, cluster.getBroker(1).directory.createCopy());
+        cluster.waitUntil(() -> broker.serving.isDone() || !broker.fatalErrors.isEmpty(), 20_000);
+
+        assertThat(broker.fatalErrors).singleElement().asString().contains("with entries that it lacks");
     }
 
     private TestLog copyLog() {

@@ -57,6 +57,7 @@ final class TestCluster {
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
     Long brokerHeapBytes;
+    long acceptedLossVersion;
     Map<String, String> brokerTopicDefaults;
     TestLog log = new TestLog(scheduler);
     private final Map<Integer, Controller> controllers = new TreeMap<>();
@@ -105,14 +106,15 @@ final class TestCluster {
             EventLoop loop = process.createLoop("main");
             Controller controller = new Controller(
                     new ControllerConfig(
-                            nodeId,
-                            clusterId,
-                            configuredVoters,
-                            ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
-                            ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
-                            ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
-                            /* autoLeaderRebalance= */ true,
-                            substituteConfig),
+                                    nodeId,
+                                    clusterId,
+                                    configuredVoters,
+                                    ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
+                                    ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
+                                    ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
+                                    /* autoLeaderRebalance= */ true,
+                                    substituteConfig)
+                            .withAcceptedLossVersion(acceptedLossVersion),
                     loop,
                     new OldVersionTransport(network.createTransport(process, endpoint), oldEndpoints),
                     log.createMember(nodeId, loop),

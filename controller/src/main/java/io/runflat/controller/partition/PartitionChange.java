@@ -28,6 +28,7 @@ public final class PartitionChange {
     private int handoverTarget;
     private boolean forcedElection;
     private boolean epochIncreaseRequired;
+    private int skippedEpochCount;
 
     public PartitionChange(PartitionInfo previous) {
         this.previous = previous;
@@ -228,6 +229,13 @@ public final class PartitionChange {
         epochIncreaseRequired = true;
     }
 
+    /** Forgets which replicas are in sync, and raises the leader and partition epochs by an additional {@code epochMargin}. */
+    public void restartRecovery(int epochMargin) {
+        setIsr(List.of());
+        supersededReplicas = List.of();
+        skippedEpochCount = epochMargin;
+    }
+
     boolean hasChanges() {
         return epochIncreaseRequired || !getCurrent().equals(previous);
     }
@@ -240,12 +248,12 @@ public final class PartitionChange {
                 "Leader is not in the ISR: leader=%s, isr=%s",
                 leader,
                 isr);
-        return createPartition(previous.partitionEpoch() + 1);
+        return createPartition(previous.partitionEpoch() + skippedEpochCount + 1);
     }
 
     private PartitionInfo createPartition(int partitionEpoch) {
         boolean recovering = leader == NO_BROKER;
-        int leaderEpoch = previous.leaderEpoch() + (leader == previous.leader() ? 0 : 1);
+        int leaderEpoch = previous.leaderEpoch() + skippedEpochCount + (leader == previous.leader() ? 0 : 1);
         // No record can rely on a lower minimum until there is a leader.
         int recoveryMinimum =
                 recovering ? recoveryMinInsyncReplicas : Math.min(recoveryMinInsyncReplicas, minInsyncReplicas);

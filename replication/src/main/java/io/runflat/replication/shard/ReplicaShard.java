@@ -134,7 +134,8 @@ final class ReplicaShard implements Shard {
             List.copyOf(replicas.keySet()).forEach(this::closeReplica);
             return;
         }
-        boolean replicasRemoved = previous == ClusterImage.EMPTY;
+        boolean replicasRemoved =
+                previous == ClusterImage.EMPTY || (retainsUnassignedLogs(previous) && !retainsUnassignedLogs(image));
         if (image.topics() != previous.topics()) {
             for (TopicInfo topic : previous.topics().values()) {
                 if (!image.topics().containsKey(topic.id())) {
@@ -230,9 +231,13 @@ final class ReplicaShard implements Shard {
         TopicInfo topic = context.getImage().topics().get(partitionId.topicId());
         if (topic != null && isAssigned(context.getImage().findPartition(partitionId))) {
             openReplica(topic, partitionId);
-        } else {
+        } else if (!retainsUnassignedLogs(context.getImage())) {
             logs.deleteLogs(partitionId);
         }
+    }
+
+    private boolean retainsUnassignedLogs(ClusterImage image) {
+        return image.overrides().retainsUnassignedLogs(context.getBrokerId());
     }
 
     private void openReplica(TopicInfo topic, PartitionId partitionId) {

@@ -105,17 +105,18 @@ public final class NodeConfig {
 
     public ControllerConfig createControllerConfig() {
         return new ControllerConfig(
-                getNodeId(),
-                getClusterId(),
-                new ConcurrentSkipListMap<>(voters),
-                values.getValue(Settings.BROKER_SESSION_TIMEOUT_MS),
-                values.getValue(Settings.RECOVERY_ELECTION_WAIT_MS),
-                values.getValue(Settings.REPLICA_PLACEMENT_WIDTH),
-                values.getValue(Settings.AUTO_LEADER_REBALANCE_ENABLE),
-                new SubstituteConfig(
-                        values.getValue(Settings.SUBSTITUTE_ENABLE),
-                        values.getValue(Settings.SUBSTITUTE_RETURN_DELAY_MS),
-                        values.getValue(Settings.SUBSTITUTE_GRACE_PERIOD_MS)));
+                        getNodeId(),
+                        getClusterId(),
+                        new ConcurrentSkipListMap<>(voters),
+                        values.getValue(Settings.BROKER_SESSION_TIMEOUT_MS),
+                        values.getValue(Settings.RECOVERY_ELECTION_WAIT_MS),
+                        values.getValue(Settings.REPLICA_PLACEMENT_WIDTH),
+                        values.getValue(Settings.AUTO_LEADER_REBALANCE_ENABLE),
+                        new SubstituteConfig(
+                                values.getValue(Settings.SUBSTITUTE_ENABLE),
+                                values.getValue(Settings.SUBSTITUTE_RETURN_DELAY_MS),
+                                values.getValue(Settings.SUBSTITUTE_GRACE_PERIOD_MS)))
+                .withAcceptedLossVersion(values.getValue(Settings.ACCEPTED_METADATA_LOSS_VERSION));
     }
 
     public BrokerNodeConfig createBrokerNodeConfig() {

@@ -271,6 +271,12 @@ final class Settings {
             createIntRange(-1, MAX_VALUE),
             ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
             "How long a recovery election that has enough answers waits for a replica that may hold the only other copy of a record. -1 waits until it answers or an election is forced. With a limit, one old or corrupt disk can lose acknowledged records.");
+    static final Setting<Long> ACCEPTED_METADATA_LOSS_VERSION = define(
+            "accepted.metadata.loss.version",
+            CONTROLLER,
+            createLongRange(0, 100_000_000_000L),
+            0L,
+            "Accepts, once, that the controllers have lost metadata up to this version.");
     static final Setting<Integer> REPLICA_PLACEMENT_WIDTH = define(
             "replica.placement.width",
             CONTROLLER,

@@ -27,7 +27,8 @@ public final class SimulatedController extends SimulatedMachine {
                 ControllerConfig.DEFAULT_LEADER_REBALANCE_INTERVAL_MS,
                 cluster.getConfig().witnessIntervalMs(),
                 cluster.getConfig().substitutes(),
-                ControllerConfig.DEFAULT_HEAP_BYTES);
+                ControllerConfig.DEFAULT_HEAP_BYTES,
+                /* acceptedLossVersion= */ 0);
         EventLoop loop = createLoop("main");
         new ControllerNode(
                         config,

@@ -1,0 +1,106 @@
+package io.runflat.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterOptions;
+import io.runflat.local.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows "Accept a loss of metadata" in docs/controller-quorum.md. */
+@Timeout(300)
+class MetadataLossIT {
+    private static final int SURVIVOR_ID = 1003;
+    private static final Pattern BROKER_VERSION = Pattern.compile("log.dirs were written at version (\\d+)");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void clusterRunsFromOneLaggingControllerAndKeepsEveryLog() throws Exception {
+        ClusterOptions options = TestCluster.createOptions(directory, 3, 3);
+        try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+            OperatorCommands commands = new OperatorCommands(directory, cluster);
+            CheckedTopic topic = new CheckedTopic(cluster, "known");
+            topic.appendValues(100, 0);
+            commands.waitUntilHealthy();
+            cluster.killNode(SURVIVOR_ID);
+            new CheckedTopic(cluster, "lost").appendValues(100, 0);
+            // The survivor's metadata names broker 1 as the leader, which lacks these records.
+            cluster.killNode(1);
+            topic.appendValues(100, 0);
+            cluster.killAllNodes();
+            for (int controllerId : List.of(1001, 1002)) {
+                LocalFiles.copyTree(getRaftDirectory(cluster, SURVIVOR_ID), getRaftDirectory(cluster, controllerId));
+            }
+            cluster.startNodes(cluster.getControllerIds());
+            long lostVersion = findVersionOfRefusedBrokers(cluster);
+
+            cluster.killAllNodes();
+            options.setProperty(
+                    node -> cluster.getControllerIds().contains(node.id()),
+                    "accepted.metadata.loss.version",
+                    Long.toString(lostVersion));
+            cluster.startAllNodes();
+
+            commands.waitUntilHealthy();
+            topic.appendValues(100, 0);
+            topic.assertLogHasAcknowledgedValues();
+            assertLogCountAfterRestart(cluster, commands, 2);
+
+            try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+                AlterConfigOp deletion =
+                        new AlterConfigOp(new ConfigEntry("retain.unassigned.logs", ""), AlterConfigOp.OpType.DELETE);
+                admin.incrementalAlterConfigs(
+                                Map.of(new ConfigResource(ConfigResource.Type.BROKER, ""), List.of(deletion)))
+                        .all()
+                        .get();
+            }
+            assertLogCountAfterRestart(cluster, commands, 1);
+            topic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    private static long findVersionOfRefusedBrokers(LocalCluster cluster) {
+        List<Integer> brokerIds = cluster.getBrokerIds();
+        brokerIds.forEach(cluster::launchNode);
+        assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> brokerIds.stream().noneMatch(cluster::isRunning)))
+                .as("every broker is refused")
+                .isTrue();
+        return brokerIds.stream()
+                .flatMap(id -> BROKER_VERSION.matcher(cluster.readLog(id)).results())
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .max()
+                .orElseThrow();
+    }
+
+    private static void assertLogCountAfterRestart(LocalCluster cluster, OperatorCommands commands, int expectedCount)
+            throws IOException {
+        cluster.stopAllNodes();
+        for (int brokerId : cluster.getBrokerIds()) {
+            assertThat(commands.runWithoutCluster(
+                                    0, "log", "dump", cluster.getNode(brokerId).getDataDirectory())
+                            .lines())
+                    .as("logs of broker %s", brokerId)
+                    .hasSize(expectedCount);
+        }
+        cluster.startAllNodes();
+    }
+
+    private static Path getRaftDirectory(LocalCluster cluster, int controllerId) {
+        return cluster.getNode(controllerId).getDataDirectory().resolve("raft");
+    }
+}
