@@ -98,7 +98,7 @@ class ControllerFailoverTest {
 
     @Test
     void resumesHandoverOfPreviousTerm() {
-        cluster.getBroker(1).directory.health = DirectoryHealth.DEGRADED;
+        cluster.getBroker(1).directory.health = DirectoryHealth.FULL;
         cluster.waitUntil(() -> cluster.getPartition(partitionId).handoverTarget() == 2, 100);
         cluster.electController(SECOND_CONTROLLER);
         cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() == 2, 400);

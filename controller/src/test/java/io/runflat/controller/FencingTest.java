@@ -171,6 +171,28 @@ class FencingTest {
     }
 
     @Test
+    void leavesAHandoverForADegradedDiskToTheLeaderAndWithdrawsItOnRecovery() {
+        cluster.getBroker(1).directory.health = DirectoryHealth.DEGRADED;
+        cluster.scheduler.runForMs(5_000);
+        assertThat(getPartition().leader()).isEqualTo(1);
+        assertThat(getPartition().handoverTarget()).isEqualTo(2);
+
+        cluster.getBroker(1).directory.health = DirectoryHealth.HEALTHY;
+        cluster.scheduler.runForMs(5_000);
+        assertThat(getPartition().leaderEpoch()).isZero();
+        assertThat(getPartition().handoverTarget()).isEqualTo(PartitionInfo.NO_BROKER);
+    }
+
+    @Test
+    void forcesADeferredHandoverOnceTheDiskIsFull() {
+        cluster.getBroker(1).directory.health = DirectoryHealth.DEGRADED;
+        cluster.scheduler.runForMs(5_000);
+        cluster.getBroker(1).directory.health = DirectoryHealth.FULL;
+
+        cluster.waitUntil(() -> getPartition().leader() == 2, 500);
+    }
+
+    @Test
     void cancelsHandoverWhenNoHealthyTargetRemains() {
         cluster.changeIsr(partitionId, 1, 2);
         cluster.getBroker(1).directory.health = DirectoryHealth.DEGRADED;

@@ -247,6 +247,17 @@ public record PartitionInfo(
                         .toList();
     }
 
+    /**
+     * Returns whether only the leader's degraded disk calls for a handover. The leader then chooses its time, because a move can
+     * reorder the batches of producers without idempotence.
+     */
+    public boolean isHandoverDeferrable(BrokerInfo leaderInfo, int clusterVersion) {
+        return clusterVersion >= ClusterVersion.CONFIRMED_DECISIONS
+                && targetReplicas.isEmpty()
+                && leaderInfo.impairment() == null
+                && ReplicaCondition.evaluateReplica(leaderInfo, getDirectoryId(leader)) == ReplicaCondition.DEGRADED;
+    }
+
     /** Returns whether writes are refused until another replica joins the ISR. */
     public boolean lacksWritableReplicas(IntFunction<@Nullable BrokerInfo> findBroker) {
         int writableCount = 0;

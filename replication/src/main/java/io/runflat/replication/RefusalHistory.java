@@ -29,6 +29,9 @@ public final class RefusalHistory {
 
     public static final int MAX_REFUSAL_COUNT = 1_024;
 
+    /** Five times the Java producer's default delivery timeout. */
+    private static final long ATTEMPT_RETENTION_MS = 600_000;
+
     /** {@code attemptCount} and {@code firstTimeMs} describe the consecutive refusals in {@code leaderEpoch}. */
     public record Refusal(
             BatchIdentity batch, int leaderEpoch, int attemptCount, long firstTimeMs, LongSupplier responseTimeMs) {
@@ -123,8 +126,15 @@ public final class RefusalHistory {
                 : null;
     }
 
+    /** A producer's progress depends on its attempt count, so that outlasts any backoff while there is space. */
     private void removeOlderThan(long ageMs, AppendOrigin next) {
-        while (!refusals.isEmpty() && refusals.firstEntry().getValue().isOlderThan(ageMs, next)) {
+        while (!refusals.isEmpty()) {
+            Refusal oldest = refusals.firstEntry().getValue();
+            boolean countsAttempts = oldest.batch.isIdempotent() && oldest.leaderEpoch != NO_EPOCH;
+            long retentionMs = refusals.size() < MAX_REFUSAL_COUNT ? ATTEMPT_RETENTION_MS : EXPIRY_MS;
+            if (!oldest.isOlderThan(countsAttempts ? retentionMs : ageMs, next)) {
+                return;
+            }
             refusals.pollFirstEntry();
         }
     }

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeated sequence succeeds only if the stored batch has the same content. */
 class BatchContentTest {
@@ -119,8 +121,9 @@ class BatchContentTest {
         }
     }
 
-    @Test
-    void leaderWithAPartlyRebuiltLogKnowsOnlyTheBatchesThatItHolds() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderWithAPartlyRebuiltLogKnowsOnlyTheBatchesThatItHolds(boolean isRestarted) {
         cluster.commitValues(new long[10_000]);
         sendBatch(createBatch(0, 0));
         TestBroker first = cluster.getBroker(1);
@@ -133,10 +136,15 @@ class BatchContentTest {
         cluster.commitIsr(1, 2);
         cluster.waitUntil(() -> third.getLog().getStartOffset() > 0);
         cluster.isolate(3);
+        if (isRestarted) {
+            cluster.scheduler.runForMs(1_000);
+            third.crash();
+            third.start();
+        }
         cluster.minInsyncReplicas = 1;
         cluster.electLeader(3, List.of(3), 3);
         long endOffset = third.getLog().getEndOffset();
-        assertThat(endOffset).isLessThan(10_000);
+        assertThat(endOffset).isBetween(1_000L, 9_999L);
 
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(sendBatch(createBatch(0, 0)).baseOffset).isEqualTo(endOffset);

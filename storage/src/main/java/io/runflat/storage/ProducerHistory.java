@@ -30,16 +30,16 @@ public interface ProducerHistory {
     long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount);
 
     /**
-     * Returns whether the remembered batch with the same sequences has the same bytes after its header. Also false if its
-     * checksum is not known.
+     * Returns the batch with the same sequences and the same checksum of the bytes after its header, or null. It is one of the
+     * producer's last five, or was so at a recent election. The latter takes time in proportion to the producer count.
      */
-    boolean hasSameChecksum(ByteBuf source, int index);
+    @Nullable
+    RememberedBatch findBatch(ByteBuf source, int index);
 
     boolean containsProducer(long producerId);
 
-    /** Returns the current state, which shares its memory with this history, or null if there is no producer. */
-    @Nullable
-    RememberedBatches captureBatches();
+    /** Returns an offset below which this producer may have batches although it has expired; 0 if it cannot have expired. */
+    long findExpiredEndOffset(long producerId);
 
     /** Classifies the batch at {@code index}. One without a producer ID is always next in sequence. */
     default long classifyBatch(ByteBuf source, int index) {

@@ -108,15 +108,15 @@ final class ProducerTableTest {
     @Test
     void checksumCoversTheRecordsAndRollsBackWithTruncation() {
         for (int sequence = 0; sequence < 7; sequence++) {
-            table.recordBatch(createBatch(1, sequence, sequence), 0, 0);
+            table.recordBatch(createBatch(1, sequence, sequence), 0, 0, 0);
         }
         table.truncateTo(5);
 
         for (int sequence = 0; sequence < 5; sequence++) {
             ByteBuf batch = createBatch(1, sequence, sequence);
-            assertThat(table.hasSameChecksum(batch.setLong(MAX_TIMESTAMP_INDEX, 99), 0))
+            assertThat(table.findBatch(batch.setLong(MAX_TIMESTAMP_INDEX, 99), 0) != null)
                     .isTrue();
-            assertThat(table.hasSameChecksum(batch.setByte(70, ~batch.getByte(70)), 0))
+            assertThat(table.findBatch(batch.setByte(70, ~batch.getByte(70)), 0) != null)
                     .isFalse();
         }
     }
@@ -125,15 +125,15 @@ final class ProducerTableTest {
     void capturedRowsIgnoreLaterChangesAndKeepChecksumsOnlyInVersion2() {
         int producerCount = 2_500;
         for (int id = 0; id < producerCount; id++) {
-            table.recordBatch(createBatch(id, 0, id), 0, 0);
+            table.recordBatch(createBatch(id, 0, id), 0, 0, 0);
         }
         table.advanceCommittedOffset(producerCount);
-        table.recordBatch(createBatch(7, 1, producerCount), 0, 0);
+        table.recordBatch(createBatch(7, 1, producerCount), 0, 0, 0);
         ProducerRows rows = table.captureCommittedRows(0);
         assertThat(classifyBatch(7, 0, 1, 1)).isEqualTo(producerCount);
         table.advanceCommittedOffset(producerCount + 1);
         table.expireProducers(1, producerCount + 1);
-        table.recordBatch(createBatch(9_999, 0, producerCount + 1), 0, 0);
+        table.recordBatch(createBatch(9_999, 0, producerCount + 1), 0, 0, 0);
 
         for (int version = 1; version <= 2; version++) {
             ProducerTable decoded = new ProducerTable();
@@ -146,7 +146,7 @@ final class ProducerTableTest {
             for (int id = 0; id < producerCount; id++) {
                 assertThat(decoded.classifyBatch(createBatch(id, 0, id), 0)).isEqualTo(id);
                 assertThat(decoded.classifyBatch(id, (short) 0, 1, 1)).isEqualTo(NEXT_IN_SEQUENCE);
-                assertThat(decoded.hasSameChecksum(createBatch(id, 0, id), 0)).isEqualTo(version == 2);
+                assertThat(decoded.findBatch(createBatch(id, 0, id), 0) != null).isEqualTo(version == 2);
             }
         }
     }
@@ -173,7 +173,7 @@ final class ProducerTableTest {
 
     private void recordBatch(long producerId, int epoch, int baseSequence, int recordCount, long offset, long nowMs) {
         ByteBuf batch = new TestBatch(1, offset, recordCount, 61, 0, producerId, baseSequence).encodeBatch();
-        table.recordBatch(batch.setShort(PRODUCER_EPOCH_INDEX, epoch), 0, nowMs);
+        table.recordBatch(batch.setShort(PRODUCER_EPOCH_INDEX, epoch), 0, 0, nowMs);
     }
 
     private long classifyBatch(long producerId, int epoch, int baseSequence, int recordCount) {

@@ -9,16 +9,18 @@ import io.runflat.controller.log.MetadataWriter;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicConfig;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only writer of partition records. Every change passes through the {@link LeadershipPolicy}, so each partition
- * conforms to it at every version. Also ends the handovers that a leader does not complete in time.
+ * conforms to it at every version. Also ends the handovers that a leader does not complete in time, unless it may defer them.
  */
 public final class PartitionControl {
     private static final long HANDOVER_TIMEOUT_MS = 300;
@@ -30,6 +32,9 @@ public final class PartitionControl {
     private static final class Handover {
         private final long version;
         private long remainingMs;
+
+        /** Whether the leader was free to defer it. It then ends when the disk recovers. */
+        private boolean wasDeferrable;
 
         Handover(long version, boolean isFirst) {
             this.version = version;
@@ -83,6 +88,13 @@ public final class PartitionControl {
     /** Writes nothing if the result equals the current state. */
     public void writeChange(PartitionId partitionId, PartitionChange change) {
         change.setMinInsyncReplicas(getTopicConfig(partitionId).getMinInsyncReplicas(change.getStableReplicaCount()));
+        Handover pending = handovers.get(partitionId);
+        if (pending != null
+                && pending.wasDeferrable
+                && policy.getCondition(change, change.getLeader()) == ReplicaCondition.HEALTHY) {
+            pending.wasDeferrable = false;
+            change.setHandoverTarget(NO_BROKER);
+        }
         policy.applyPolicy(change);
         if (!change.hasChanges()) {
             return;
@@ -140,7 +152,9 @@ public final class PartitionControl {
         substitutes.advanceTime(elapsedMs);
         List<PartitionId> expired = new ArrayList<>();
         handovers.forEach((partitionId, handover) -> {
-            if (handover.version <= writer.getCommittedVersion()) {
+            if (isDeferrable(state.findPartition(partitionId))) {
+                handover.wasDeferrable = true;
+            } else if (handover.version <= writer.getCommittedVersion()) {
                 handover.remainingMs -= elapsedMs;
             }
             if (handover.remainingMs <= 0) {
@@ -160,6 +174,12 @@ public final class PartitionControl {
                 writeChange(partitionId, change);
             }
         }
+    }
+
+    private boolean isDeferrable(@Nullable PartitionInfo partition) {
+        return partition != null
+                && partition.leader() != NO_BROKER
+                && partition.isHandoverDeferrable(state.getBroker(partition.leader()), state.getClusterVersion());
     }
 
     private TopicConfig getTopicConfig(PartitionId partitionId) {

@@ -1,7 +1,5 @@
 package io.runflat.replication.admission;
 
-import static io.runflat.replication.admission.Decision.NO_TIMESTAMP;
-
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
@@ -53,7 +51,7 @@ public final class AdmissionRules {
     private final PartitionLog log;
     private final ForwardingRaces races;
     private final BooleanSupplier isLeadershipExpected;
-    private final Runnable resumeLater;
+    private final RetryRules retryRules;
     private long nextWarningMs;
 
     /** {@code resumeLater} has the held batches decided again in a later task. */
@@ -63,7 +61,7 @@ public final class AdmissionRules {
         this.log = replica.getLog();
         this.races = races;
         this.isLeadershipExpected = isLeadershipExpected;
-        this.resumeLater = resumeLater;
+        this.retryRules = new RetryRules(replica, resumeLater);
     }
 
     Decision decideBatch(IncomingBatch batch, @Nullable Leader leader, WaitingBatches earlier) {
@@ -82,10 +80,11 @@ public final class AdmissionRules {
         }
         long classification = log.getProducerHistory().classifyBatch(batch.source, batch.index);
         if (classification >= 0 || classification == ProducerHistory.OLD_DUPLICATE) {
-            return decideRepeatedSequence(batch, classification, leader, earlier);
+            return retryRules.decideRepeatedSequence(
+                    batch, classification, leader, earlier, canWait(batch, LONG_WAIT_MS));
         }
         if (classification == ProducerHistory.OVERLAPPING_SEQUENCE) {
-            return rejectConflict();
+            return RetryRules.rejectConflict();
         }
         if (classification == ProducerHistory.STALE_PRODUCER_EPOCH) {
             return new Reject(PartitionError.INVALID_PRODUCER_EPOCH);
@@ -96,7 +95,14 @@ public final class AdmissionRules {
         }
         Decision gapDecision =
                 classification == ProducerHistory.NEXT_IN_SEQUENCE ? null : checkGap(batch, classification, leader);
-        return gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
+        Decision decision = gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
+        return decision instanceof Append && isFromUnknownProducer(batch)
+                ? retryRules.decideUnknownProducer(batch, leader, earlier, canWait(batch, LONG_WAIT_MS))
+                : decision;
+    }
+
+    private boolean isFromUnknownProducer(IncomingBatch batch) {
+        return batch.identity.isIdempotent() && !log.getProducerHistory().containsProducer(batch.identity.producerId());
     }
 
     /** Returns null unless the batch is an awaited retry, or is a forwarded batch that must not be appended. */
@@ -149,7 +155,7 @@ public final class AdmissionRules {
                     && canWait(batch, SHORT_WAIT_MS)) {
                 return Wait.FORWARDED_BATCHES;
             }
-        } else if (!log.getProducerHistory().containsProducer(batch.identity.producerId())
+        } else if (isFromUnknownProducer(batch)
                 && !replica.getStore().hasProducerCapacity(replica.getId().topicId())) {
             CodeProbes.recordHit("replication.new_producer_refused");
             if (replica.getShard().getTimeMs() >= nextWarningMs) {
@@ -177,60 +183,6 @@ public final class AdmissionRules {
         }
         CodeProbes.recordHit("replication.held_appends_refused");
         return new Reject(PartitionError.STORAGE_ERROR);
-    }
-
-    /** The log has these sequences. Only a batch with the same content is a retry. */
-    private Decision decideRepeatedSequence(
-            IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
-        boolean isRemembered = classification >= 0;
-        boolean hasSameChecksum = isRemembered && log.getProducerHistory().hasSameChecksum(batch.source, batch.index);
-        if (hasSameChecksum && !replica.getTopic().config().logAppendTime()) {
-            CodeProbes.recordHit("replication.duplicate_batch");
-            return new Duplicate(leader, classification, NO_TIMESTAMP);
-        }
-        StoredBatchSearch search = batch.search;
-        if (search == null || search.leaderEpoch != leader.getEpoch()) {
-            long knownOffset = isRemembered ? classification : StoredBatchSearch.UNKNOWN_OFFSET;
-            search = new StoredBatchSearch(log, batch, knownOffset, leader.getEpoch());
-            batch.search = search;
-        }
-        // One search at a time bounds the partition's reads.
-        StoredBatchSearch.Status status =
-                earlier.containsReason(Wait.STORED_BATCH) ? StoredBatchSearch.Status.READING : search.resumeSearch();
-        return switch (status) {
-            case YIELDED, READING -> {
-                if (status == StoredBatchSearch.Status.YIELDED) {
-                    resumeLater.run();
-                }
-                yield canWait(batch, LONG_WAIT_MS) ? Wait.STORED_BATCH : new Reject(PartitionError.REQUEST_TIMED_OUT);
-            }
-            case FAILED -> new Reject(PartitionError.REQUEST_TIMED_OUT);
-            case NOT_FOUND ->
-                hasSameChecksum
-                        ? new Duplicate(leader, classification, NO_TIMESTAMP)
-                        : decideRemovedBatch(batch, leader);
-            case OTHER_CONTENT -> rejectConflict();
-            case SAME_CONTENT -> {
-                CodeProbes.recordHit(isRemembered ? "replication.duplicate_read" : "replication.old_duplicate_batch");
-                yield new Duplicate(leader, search.getBaseOffset(), search.getLogAppendTimeMs());
-            }
-        };
-    }
-
-    /**
-     * The checksum excludes the timestamps, so it cannot tell a retry from the same records after a restart of the sequence. The
-     * Java producer, which alone sends such old retries, never restarts it within an epoch.
-     */
-    private static Decision decideRemovedBatch(IncomingBatch batch, Leader leader) {
-        long baseOffset = batch.origin != null && batch.origin.reversesRetries()
-                ? leader.findInheritedOffset(batch.source, batch.index)
-                : -1;
-        return baseOffset >= 0 ? new Duplicate(leader, baseOffset, NO_TIMESTAMP) : rejectConflict();
-    }
-
-    private static Decision rejectConflict() {
-        CodeProbes.recordHit("replication.sequence_conflict");
-        return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
     }
 
     /**

@@ -35,6 +35,10 @@ sealed interface Decision {
         FORWARDED_BATCHES,
         /** For the stored batch with the same sequences to be read. */
         STORED_BATCH,
+        /** For a search of the log for a batch whose offset is not known. */
+        LOG_SEARCH,
+        /** For the offset at which such a search starts. */
+        TIMESTAMP_LOOKUP,
         /** For an earlier sequence. Unlike the other reasons, this lets the connection's later batches pass. */
         PREDECESSOR
     }

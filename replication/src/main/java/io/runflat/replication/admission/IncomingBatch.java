@@ -33,6 +33,9 @@ final class IncomingBatch implements AppendCallback {
     @Nullable
     StoredBatchSearch search;
 
+    @Nullable
+    ExpiredBatchSearch expiredSearch;
+
     /** Whether an earlier leader appended the batch, at the position in its header. */
     boolean wasAppended;
 
@@ -96,6 +99,7 @@ final class IncomingBatch implements AppendCallback {
         source = Unpooled.EMPTY_BUFFER;
         isCopied = false;
         search = null;
+        expiredSearch = null;
         callback.releaseBatchCopy();
         if (origin != null) {
             origin.refusals().recordAcceptance(partitionId, identity);

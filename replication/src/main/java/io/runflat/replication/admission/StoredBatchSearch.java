@@ -16,9 +16,9 @@ import io.runflat.storage.ReadStatus;
 final class StoredBatchSearch implements BatchSink {
     static final long UNKNOWN_OFFSET = -1;
 
-    private static final int READ_BYTES = 64 * 1024;
-    private static final long MAX_BYTES_PER_TASK = 1 << 20;
-    private static final long MAX_TOTAL_BYTES = 1 << 30;
+    static final int READ_BYTES = 64 * 1024;
+    static final long MAX_BYTES_PER_TASK = 1 << 20;
+    static final long MAX_TOTAL_BYTES = 1 << 30;
     private static final long FIRST_STEP = 16;
     private static final long NO_PROBE = -1;
 
@@ -111,6 +111,7 @@ final class StoredBatchSearch implements BatchSink {
             if (order == 0
                     && RecordBatches.getRecordCount(source, index) <= RecordBatches.getLastOffsetDelta(source, index)) {
                 status = Status.NOT_FOUND;
+                logAppendTimeMs = Decision.readLogAppendTime(source, index);
             } else if (order == 0) {
                 compareContent(source.slice(index, RecordBatches.getSize(source, index)));
             } else if (order > 0) {
@@ -130,16 +131,21 @@ final class StoredBatchSearch implements BatchSink {
      * ones is a retry only if its timestamps are the same too.
      */
     private void compareContent(ByteBuf stored) {
+        boolean isSame = hasSameContent(batch, stored, isOffsetKnown);
+        status = isSame ? Status.SAME_CONTENT : Status.OTHER_CONTENT;
+        baseOffset = RecordBatches.getBaseOffset(stored, 0);
+        logAppendTimeMs = Decision.readLogAppendTime(stored, 0);
+    }
+
+    /** {@code stored} holds one batch at index 0. */
+    static boolean hasSameContent(IncomingBatch batch, ByteBuf stored, boolean allowOtherTimestamps) {
         ByteBuf incoming = batch.source.slice(batch.index, batch.length);
         int headerSize = RecordBatches.HEADER_SIZE;
         boolean hasSameBytes = stored.readableBytes() == batch.length
                 && ByteBufUtil.equals(stored, headerSize, incoming, headerSize, batch.length - headerSize);
-        boolean isSame = isOffsetKnown
+        return allowOtherTimestamps
                 ? hasSameBytes || batch.callback.haveSameRecords(incoming, stored)
                 : hasSameBytes
                         && RecordBatches.getBaseTimestamp(stored, 0) == RecordBatches.getBaseTimestamp(incoming, 0);
-        status = isSame ? Status.SAME_CONTENT : Status.OTHER_CONTENT;
-        baseOffset = RecordBatches.getBaseOffset(stored, 0);
-        logAppendTimeMs = Decision.readLogAppendTime(stored, 0);
     }
 }

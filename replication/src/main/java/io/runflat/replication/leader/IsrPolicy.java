@@ -143,7 +143,7 @@ final class IsrPolicy {
      * Confirms that the copies of former ISR members are not needed, so that no recovery election waits for them.
      * Returns whether one of them may become possible without a further report or metadata change.
      */
-    boolean proposeCompletions() {
+    boolean proposeCompletions(boolean isHandoverStarted) {
         PartitionInfo info = replica.getInfo();
         long highWatermark = replica.getLog().getCommittedOffset();
         boolean completenessChanged = hasCompletenessChanged(info);
@@ -153,7 +153,7 @@ final class IsrPolicy {
         boolean confirmationPending =
                 info.recoveryMinInsyncReplicas() < info.minInsyncReplicas() || canSupersedeReplicas(info);
         // During a handover, the next leader completes them.
-        if (!proposer.hasOpenProposal() && info.handoverTarget() == PartitionInfo.NO_BROKER) {
+        if (!proposer.hasOpenProposal() && !isHandoverStarted) {
             if (completenessChanged) {
                 CodeProbes.recordHit("replication.completeness_proposed");
                 proposeIsr(info.isr(), List.of());

@@ -40,13 +40,11 @@ public final class Leader implements OutboundStream.Listener {
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
     private final ExpiryConfirmation expiry;
-    private final InheritedBatches inheritedBatches;
     private final OutOfRangeChecks outOfRangeChecks;
+    private final Handover handover;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
 
-    private int handoverTarget = PartitionInfo.NO_BROKER;
-    private long drainStartMs;
     /** The end of the last batch without a producer ID, which a retry would duplicate. */
     private long drainOffset;
 
@@ -66,8 +64,8 @@ public final class Leader implements OutboundStream.Listener {
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
-        this.inheritedBatches = new InheritedBatches(replica);
         this.outOfRangeChecks = new OutOfRangeChecks(replica, this::confirmAfter);
+        this.handover = new Handover(replica);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
@@ -126,11 +124,7 @@ public final class Leader implements OutboundStream.Listener {
      * Idempotent ones continue until the election, because the next leader recognizes their retries.
      */
     public boolean isDraining() {
-        return isHandoverPending() && shard.getTimeMs() >= drainStartMs;
-    }
-
-    private boolean isHandoverPending() {
-        return handoverTarget != PartitionInfo.NO_BROKER && shard.getTimeMs() < drainStartMs + DRAIN_TIMEOUT_MS;
+        return handover.isDraining();
     }
 
     /** See {@link ReplicationSender.StreamSource}. */
@@ -141,11 +135,6 @@ public final class Leader implements OutboundStream.Listener {
     /** When this epoch began, in the shard's time. */
     public long getStartTimeMs() {
         return startTimeMs;
-    }
-
-    /** See {@link InheritedBatches}. Returns a negative value if the batch is not among them. */
-    public long findInheritedOffset(ByteBuf source, int index) {
-        return inheritedBatches.findBaseOffset(source, index);
     }
 
     public boolean hasEnoughReplicas() {
@@ -266,12 +255,7 @@ public final class Leader implements OutboundStream.Listener {
             logStart.recordStaleReplica();
         }
         replicaSet.applyInfo(info, shard.getTimeMs()).forEach(streams::closeStream);
-        if (info.handoverTarget() != handoverTarget) {
-            handoverTarget = info.handoverTarget();
-            if (handoverTarget != PartitionInfo.NO_BROKER) {
-                drainStartMs = shard.getHandoverPacer().reserveStartMs(shard.getTimeMs());
-            }
-        }
+        handover.updateState(!pendingAppends.isEmpty());
         onBrokersChanged();
         advanceHighWatermark();
         proposeHandover();
@@ -285,7 +269,6 @@ public final class Leader implements OutboundStream.Listener {
 
     public void resign() {
         resigned = true;
-        inheritedBatches.releaseBatches();
         proposer.settleProposal();
         replicaSet.getReplicas().forEach(streams::closeStream);
         pendingAppends.failAll(PartitionError.NOT_LEADER_OR_FOLLOWER);
@@ -321,7 +304,7 @@ public final class Leader implements OutboundStream.Listener {
     }
 
     private void proposeHandover() {
-        if (isDraining() && log.getCommittedOffset() >= drainOffset && !proposer.hasOpenProposal()) {
+        if (handover.shouldComplete(log.getCommittedOffset() >= drainOffset) && !proposer.hasOpenProposal()) {
             proposer.proposeChange(Action.COMPLETE_HANDOVER, replica.getInfo().isr(), List.of());
         }
     }
@@ -347,15 +330,16 @@ public final class Leader implements OutboundStream.Listener {
 
         PartitionInfo info = replica.getInfo();
         isrPolicy.proposeRemovals();
+        handover.updateState(!pendingAppends.isEmpty());
         proposeHandover();
         if (info.isr().size() < info.replicas().size()) {
             isrPolicy.proposeAdmissions();
         }
-        boolean completionPending = isrPolicy.proposeCompletions();
+        boolean completionPending = isrPolicy.proposeCompletions(handover.isStarted());
         return followersBusy
                 || completionPending
                 || expiryPending
-                || isHandoverPending()
+                || handover.needsTick()
                 || !pendingAppends.isEmpty()
                 || logStart.hasPendingChanges();
     }

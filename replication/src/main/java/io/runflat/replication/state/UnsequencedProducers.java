@@ -28,6 +28,10 @@ public final class UnsequencedProducers {
         return firstArrivalTimesMs.getOrDefault(client, defaultTimeMs);
     }
 
+    public boolean hasOpenConnection() {
+        return firstArrivalTimesMs.keySet().stream().anyMatch(client -> !client.isClosed());
+    }
+
     public void removeAll() {
         firstArrivalTimesMs = new HashMap<>();
         cleanupCount = MIN_CLEANUP_COUNT;

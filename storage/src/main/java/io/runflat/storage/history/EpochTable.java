@@ -38,6 +38,12 @@ public final class EpochTable implements EpochHistory {
         return endEpoch;
     }
 
+    /** Returns 0 if there is no marker at or above {@code epoch}. */
+    public long findEpochStartOffset(int epoch) {
+        LogPosition marker = epoch == endEpoch && !markers.isEmpty() ? markers.getLast() : findNextMarker(epoch - 1);
+        return marker == null ? 0 : marker.offset();
+    }
+
     @Override
     public @Nullable LogPosition findEpochEnd(int epoch) {
         int count = countLeadingMarkers(marker -> marker.epoch() <= epoch);

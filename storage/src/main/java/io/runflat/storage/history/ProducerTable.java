@@ -8,7 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.ProducerHistory;
-import io.runflat.storage.RememberedBatches;
+import io.runflat.storage.RememberedBatch;
+import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,8 @@ public final class ProducerTable implements ProducerHistory {
     private Long2LongHashMap rowsByProducerId = new Long2LongHashMap(MISSING);
     private RowArray rows = new RowArray();
     private UndoLog undoLog = new UndoLog();
+    private InheritedRows inherited = new InheritedRows(new RowArray());
+    private ExpiredProducers expired = ExpiredProducers.NONE;
 
     @Override
     public long classifyBatch(long producerId, short producerEpoch, int baseSequence, int recordCount) {
@@ -43,8 +46,8 @@ public final class ProducerTable implements ProducerHistory {
         if (baseSequence == nextSequence) {
             return NEXT_IN_SEQUENCE;
         }
-        int slot = findSlot(rows, row, baseSequence, recordCount);
-        if (slot != MISSING) {
+        int slot = rows.findSlot(row, baseSequence, recordCount);
+        if (slot != RowArray.NO_SLOT) {
             return rows.getBaseOffset(row, slot);
         }
         int distance = (nextSequence - baseSequence) & Integer.MAX_VALUE;
@@ -57,36 +60,17 @@ public final class ProducerTable implements ProducerHistory {
     }
 
     @Override
-    public boolean hasSameChecksum(ByteBuf source, int index) {
-        int row = findRow(RecordBatches.getProducerId(source, index));
-        return row != MISSING && findSlotWithChecksum(rows, row, source, index) != MISSING;
+    public @Nullable RememberedBatch findBatch(ByteBuf source, int index) {
+        BatchSequence batch = readSequence(source, index);
+        int checksum = computeRecordsChecksum(source, index);
+        int row = findRow(batch.producerId());
+        RememberedBatch found = row == MISSING ? null : rows.findBatch(row, batch, checksum);
+        return found != null ? found : inherited.findBatch(batch, checksum);
     }
 
     @Override
-    public @Nullable RememberedBatches captureBatches() {
-        if (rows.getRowCount() == 0) {
-            return null;
-        }
-        RowArray copy = rows.createCopy();
-        return (source, index) -> findBaseOffset(copy, source, index);
-    }
-
-    private static long findBaseOffset(RowArray rows, ByteBuf source, int index) {
-        long producerId = RecordBatches.getProducerId(source, index);
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            if (rows.getWord(row, PRODUCER_ID) == producerId
-                    && rows.getEpoch(row) == RecordBatches.getProducerEpoch(source, index)) {
-                int slot = findSlotWithChecksum(rows, row, source, index);
-                return slot == MISSING ? RememberedBatches.NOT_FOUND : rows.getBaseOffset(row, slot);
-            }
-        }
-        return RememberedBatches.NOT_FOUND;
-    }
-
-    private static int findSlotWithChecksum(RowArray rows, int row, ByteBuf source, int index) {
-        int slot = findSlot(
-                rows, row, RecordBatches.getBaseSequence(source, index), RecordBatches.getRecordCount(source, index));
-        return slot != MISSING && rows.getChecksum(row, slot) == computeRecordsChecksum(source, index) ? slot : MISSING;
+    public long findExpiredEndOffset(long producerId) {
+        return expired.findEndOffset(producerId);
     }
 
     @Override
@@ -98,23 +82,28 @@ public final class ProducerTable implements ProducerHistory {
         return rows.getRowCount();
     }
 
-    /** Ignores a batch that the table already covers, since a checkpoint has committed batches beside their rows. */
-    public void recordBatch(ByteBuf buffer, int index, long nowMs) {
-        long producerId = RecordBatches.getProducerId(buffer, index);
-        if (producerId >= 0) {
-            BatchSequence batch = new BatchSequence(
-                    RecordBatches.getBaseOffset(buffer, index),
-                    producerId,
-                    RecordBatches.getProducerEpoch(buffer, index),
-                    RecordBatches.getBaseSequence(buffer, index),
-                    RecordBatches.getRecordCount(buffer, index));
-            addToRing(batch, computeRecordsChecksum(buffer, index), nowMs);
+    /**
+     * Ignores a batch that the table already covers, since a checkpoint has committed batches beside their rows.
+     *
+     * @param epochStartOffset where the batch's leader epoch starts
+     */
+    public void recordBatch(ByteBuf buffer, int index, long epochStartOffset, long nowMs) {
+        if (RecordBatches.getProducerId(buffer, index) >= 0) {
+            long logAppendTimeMs = RecordBatches.hasLogAppendTime(buffer, index)
+                    ? RecordBatches.getMaxTimestamp(buffer, index)
+                    : RowArray.NO_TIMESTAMP;
+            addToRing(
+                    readSequence(buffer, index),
+                    computeRecordsChecksum(buffer, index),
+                    logAppendTimeMs,
+                    epochStartOffset,
+                    nowMs);
         }
     }
 
-    /** Has the effect of {@link #recordBatch(ByteBuf, int, long)} for a batch whose bytes are lost. */
+    /** Has the effect of {@link #recordBatch} for a batch whose bytes are lost. */
     public void recordLostBatch(BatchSequence batch, long nowMs) {
-        addToRing(batch, NO_CHECKSUM, nowMs);
+        addToRing(batch, NO_CHECKSUM, RowArray.NO_TIMESTAMP, 0, nowMs);
     }
 
     public void advanceCommittedOffset(long offset) {
@@ -123,6 +112,7 @@ public final class ProducerTable implements ProducerHistory {
 
     public void truncateTo(long offset) {
         undoLog.truncateTo(offset, rows, this::findRow);
+        inherited.removeBatchesFrom(offset);
     }
 
     /**
@@ -132,20 +122,27 @@ public final class ProducerTable implements ProducerHistory {
     public void removeBatchesFrom(long offset, int firstRow) {
         truncateTo(offset);
         for (int row = firstRow; row < rows.getRowCount(); row++) {
-            while (rows.getBatchCount(row) > 0 && rows.getBaseOffset(row, rows.getNewestSlot(row)) >= offset) {
-                long runLength = rows.getRunLength(row) - rows.getRecordCount(row, rows.getNewestSlot(row));
-                rows.setState(row, runLength, rows.getEpoch(row), rows.getBatchCount(row) - 1, rows.locateSlot(row, 1));
-            }
+            rows.removeBatchesFrom(row, offset);
         }
+    }
+
+    /** Removes the {@link InheritedRows} that were copied before {@code cutoffMs}. */
+    public void expireInheritedRows(long cutoffMs) {
+        inherited.expireRows(cutoffMs);
     }
 
     /** Removes the producers whose last append was before {@code cutoffMs} and is below {@code committedOffset}. */
     public void expireProducers(long cutoffMs, long committedOffset) {
         int previousCount = rows.getRowCount();
         for (int row = previousCount - 1; row >= 0; row--) {
-            boolean expired = rows.getWord(row, APPEND_TIME) < cutoffMs
+            boolean isExpired = rows.getWord(row, APPEND_TIME) < cutoffMs
                     && rows.getBaseOffset(row, rows.getNewestSlot(row)) < committedOffset;
-            if (expired || rows.getBatchCount(row) == 0) {
+            if (isExpired && rows.getBatchCount(row) > 0) {
+                int slot = rows.getNewestSlot(row);
+                expired = expired.addProducer(
+                        rows.getWord(row, PRODUCER_ID), rows.getBaseOffset(row, slot) + rows.getRecordCount(row, slot));
+            }
+            if (isExpired || rows.getBatchCount(row) == 0) {
                 removeRow(row);
             }
         }
@@ -156,7 +153,9 @@ public final class ProducerTable implements ProducerHistory {
 
     /** Returns the rows as of the committed offset, without copying them. */
     public ProducerRows captureCommittedRows(long nowMs) {
-        return new ProducerRows(copyCommittedRows(), nowMs);
+        InheritedRows committed = new InheritedRows(inherited.getRows().createCopy());
+        committed.removeBatchesFrom(undoLog.getFirstOffset());
+        return new ProducerRows(copyCommittedRows(), committed.getRows(), expired, nowMs);
     }
 
     /** Returns the remembered committed batches that start in the range, in offset order. */
@@ -178,7 +177,20 @@ public final class ProducerTable implements ProducerHistory {
 
     /** Adds the rows of one piece of {@link ProducerRows}. After a {@link MalformedDataException}, discard the table. */
     public void decodePiece(ByteBuf input, int formatVersion, long nowMs) {
-        addRows(input, ElementCounts.readCount(input, ProducerRows.getRowBytes(formatVersion)), formatVersion, nowMs);
+        int startRow = rows.getRowCount();
+        ProducerRows.decodeRows(rows, input, formatVersion, nowMs);
+        for (int row = startRow; row < rows.getRowCount(); row++) {
+            if (rowsByProducerId.put(rows.getWord(row, PRODUCER_ID), row) != MISSING) {
+                throw new MalformedDataException("Producer " + rows.getWord(row, PRODUCER_ID) + " is repeated");
+            }
+        }
+        if (formatVersion != FormatVersion.FIRST && input.isReadable()) {
+            ProducerRows.decodeTimes(rows, startRow, input);
+            expired = ProducerRows.decodeExpired(input);
+            int inheritedStartRow = inherited.getRows().getRowCount();
+            ProducerRows.decodeRows(inherited.getRows(), input, formatVersion, nowMs);
+            ProducerRows.decodeTimes(inherited.getRows(), inheritedStartRow, input);
+        }
     }
 
     /** Takes over the content of {@code other}, which must not be used afterwards. */
@@ -186,28 +198,20 @@ public final class ProducerTable implements ProducerHistory {
         rows = other.rows;
         rowsByProducerId = other.rowsByProducerId;
         undoLog = other.undoLog;
+        inherited = other.inherited;
+        expired = other.expired;
     }
 
-    private void addRows(ByteBuf input, int rowCount, int formatVersion, long nowMs) {
-        int rowWords = ProducerRows.getRowWords(formatVersion);
-        for (int i = 0; i < rowCount; i++) {
-            int row = rows.addRow();
-            for (int wordIndex = 0; wordIndex < rowWords; wordIndex++) {
-                long word = input.readLong();
-                rows.setWord(row, wordIndex, wordIndex == APPEND_TIME ? nowMs - word : word);
-            }
-            long producerId = rows.getWord(row, PRODUCER_ID);
-            if (rows.getBatchCount(row) > RING_SIZE
-                    || rows.getNewestSlot(row) >= RING_SIZE
-                    || producerId < 0
-                    || rowsByProducerId.put(producerId, row) != MISSING) {
-                throw new MalformedDataException("Producer " + producerId + " with state "
-                        + rows.getWord(row, RowArray.STATE) + " is invalid or repeated");
-            }
-        }
+    private static BatchSequence readSequence(ByteBuf buffer, int index) {
+        return new BatchSequence(
+                RecordBatches.getBaseOffset(buffer, index),
+                RecordBatches.getProducerId(buffer, index),
+                RecordBatches.getProducerEpoch(buffer, index),
+                RecordBatches.getBaseSequence(buffer, index),
+                RecordBatches.getRecordCount(buffer, index));
     }
 
-    private void addToRing(BatchSequence batch, int checksum, long nowMs) {
+    private void addToRing(BatchSequence batch, int checksum, long logAppendTimeMs, long epochStartOffset, long nowMs) {
         int row = findRow(batch.producerId());
         if (row == MISSING) {
             row = rows.addRow();
@@ -216,6 +220,9 @@ public final class ProducerTable implements ProducerHistory {
         }
         if (rows.getBatchCount(row) > 0 && batch.baseOffset() <= rows.getBaseOffset(row, rows.getNewestSlot(row))) {
             return;
+        }
+        if (rows.getBatchCount(row) > 0 && rows.getBaseOffset(row, rows.getNewestSlot(row)) < epochStartOffset) {
+            inherited.addCopy(rows, row, nowMs);
         }
         boolean continuesRing =
                 batch.producerEpoch() == rows.getEpoch(row) && batch.baseSequence() == rows.getNextSequence(row);
@@ -226,6 +233,7 @@ public final class ProducerTable implements ProducerHistory {
         rows.setState(row, runLength, batch.producerEpoch(), batchCount, slot);
         rows.setWord(row, APPEND_TIME, nowMs);
         rows.setBatch(row, slot, batch.baseOffset(), batch.baseSequence(), batch.recordCount(), checksum);
+        rows.setLogAppendTimeMs(row, slot, logAppendTimeMs);
     }
 
     private RowArray copyCommittedRows() {
@@ -236,16 +244,6 @@ public final class ProducerTable implements ProducerHistory {
 
     private int findRow(long producerId) {
         return (int) rowsByProducerId.get(producerId);
-    }
-
-    private static int findSlot(RowArray rows, int row, int baseSequence, int recordCount) {
-        for (int age = 0; age < rows.getBatchCount(row); age++) {
-            int slot = rows.locateSlot(row, age);
-            if (rows.getBaseSequence(row, slot) == baseSequence && rows.getRecordCount(row, slot) == recordCount) {
-                return slot;
-            }
-        }
-        return MISSING;
     }
 
     private void removeRow(int row) {

@@ -1,15 +1,21 @@
 package io.runflat.storage.history;
 
+import io.runflat.storage.RememberedBatch;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The 128-byte rows of a {@link ProducerTable}, in copy-on-write pages, so that neither growth nor a snapshot copies the
- * whole table. A row has a ring of five slots, each of which describes one batch.
+ * whole table. A row has a ring of five slots, each of which describes one batch. With the first LogAppendTime, all rows grow by a word
+ * per slot.
  */
 final class RowArray {
     static final int RING_SIZE = 5;
     static final int PAGE_ROW_COUNT = 1024;
+
+    static final int NO_SLOT = -1;
+    static final long NO_TIMESTAMP = -1;
 
     /** The word indexes of a row. */
     static final int PRODUCER_ID = 0;
@@ -33,6 +39,7 @@ final class RowArray {
 
     private long[][] pages = NO_PAGES;
     private int rowCount;
+    private int rowWords = ROW_WORDS;
 
     int getRowCount() {
         return rowCount;
@@ -43,6 +50,7 @@ final class RowArray {
         RowArray copy = new RowArray();
         copy.pages = pages.clone();
         copy.rowCount = rowCount;
+        copy.rowWords = rowWords;
         copy.sharedPages.set(0, pages.length);
         sharedPages.set(0, pages.length);
         return copy;
@@ -54,20 +62,32 @@ final class RowArray {
         int usedRowCount = rowCount % PAGE_ROW_COUNT;
         if (pageIndex == pages.length) {
             pages = Arrays.copyOf(pages, pageIndex + 1);
-            pages[pageIndex] = new long[ROW_WORDS];
-        } else if (pages[pageIndex].length == usedRowCount * ROW_WORDS) {
+            pages[pageIndex] = new long[rowWords];
+        } else if (pages[pageIndex].length == usedRowCount * rowWords) {
             int capacity = Math.min(PAGE_ROW_COUNT, usedRowCount + usedRowCount / 2 + 1);
-            pages[pageIndex] = Arrays.copyOf(pages[pageIndex], capacity * ROW_WORDS);
+            pages[pageIndex] = Arrays.copyOf(pages[pageIndex], capacity * rowWords);
         }
-        Arrays.fill(getWritablePage(rowCount), locateRow(rowCount), locateRow(rowCount) + ROW_WORDS, 0);
+        Arrays.fill(getWritablePage(rowCount), locateRow(rowCount), locateRow(rowCount) + rowWords, 0);
         return rowCount++;
+    }
+
+    /** Adds a copy of a row of {@code source}, and returns its index. */
+    int copyRow(RowArray source, int sourceRow) {
+        int row = addRow();
+        for (int wordIndex = 0; wordIndex < ROW_WORDS; wordIndex++) {
+            setWord(row, wordIndex, source.getWord(sourceRow, wordIndex));
+        }
+        for (int slot = 0; slot < RING_SIZE; slot++) {
+            setLogAppendTimeMs(row, slot, source.getLogAppendTimeMs(sourceRow, slot));
+        }
+        return row;
     }
 
     /** Moves the last row to {@code row}. */
     void removeRow(int row) {
         rowCount--;
         System.arraycopy(
-                pages[rowCount / PAGE_ROW_COUNT], locateRow(rowCount), getWritablePage(row), locateRow(row), ROW_WORDS);
+                pages[rowCount / PAGE_ROW_COUNT], locateRow(rowCount), getWritablePage(row), locateRow(row), rowWords);
         if (rowCount % PAGE_ROW_COUNT == 0) {
             pages = Arrays.copyOf(pages, rowCount / PAGE_ROW_COUNT);
         }
@@ -147,6 +167,65 @@ final class RowArray {
                 Integer.toUnsignedLong(getChecksum(row, slot) ^ checksum) << (slot % 2 * Integer.SIZE);
     }
 
+    /** Removes the row's batches at or above {@code offset}. */
+    void removeBatchesFrom(int row, long offset) {
+        while (getBatchCount(row) > 0 && getBaseOffset(row, getNewestSlot(row)) >= offset) {
+            long runLength = getRunLength(row) - getRecordCount(row, getNewestSlot(row));
+            setState(row, runLength, getEpoch(row), getBatchCount(row) - 1, locateSlot(row, 1));
+        }
+    }
+
+    /** Returns the slot of the batch with these sequences, or {@link #NO_SLOT}. */
+    int findSlot(int row, int baseSequence, int recordCount) {
+        for (int age = 0; age < getBatchCount(row); age++) {
+            int slot = locateSlot(row, age);
+            if (getBaseSequence(row, slot) == baseSequence && getRecordCount(row, slot) == recordCount) {
+                return slot;
+            }
+        }
+        return NO_SLOT;
+    }
+
+    /** Returns null unless the row has a batch with the epoch and sequences of {@code batch}, and with {@code checksum}. */
+    @Nullable
+    RememberedBatch findBatch(int row, BatchSequence batch, int checksum) {
+        int slot = findSlot(row, batch.baseSequence(), batch.recordCount());
+        return slot != NO_SLOT && getEpoch(row) == batch.producerEpoch() && getChecksum(row, slot) == checksum
+                ? new RememberedBatch(getBaseOffset(row, slot), getLogAppendTimeMs(row, slot))
+                : null;
+    }
+
+    boolean hasLogAppendTimes() {
+        return rowWords > ROW_WORDS;
+    }
+
+    /** A word holds the complement, so that zero stands for {@link #NO_TIMESTAMP}. */
+    long getLogAppendTimeMs(int row, int slot) {
+        return hasLogAppendTimes() ? ~getWord(row, ROW_WORDS + slot) : NO_TIMESTAMP;
+    }
+
+    void setLogAppendTimeMs(int row, int slot, long timestampMs) {
+        if (!hasLogAppendTimes() && timestampMs != NO_TIMESTAMP) {
+            widenRows();
+        }
+        if (hasLogAppendTimes()) {
+            setWord(row, ROW_WORDS + slot, ~timestampMs);
+        }
+    }
+
+    private void widenRows() {
+        rowWords = ROW_WORDS + RING_SIZE;
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            int capacity = pages[pageIndex].length / ROW_WORDS;
+            long[] page = new long[capacity * rowWords];
+            for (int row = 0; row < capacity; row++) {
+                System.arraycopy(pages[pageIndex], row * ROW_WORDS, page, row * rowWords, ROW_WORDS);
+            }
+            pages[pageIndex] = page;
+        }
+        sharedPages.clear();
+    }
+
     private long[] getWritablePage(int row) {
         int pageIndex = row / PAGE_ROW_COUNT;
         if (sharedPages.get(pageIndex)) {
@@ -156,7 +235,7 @@ final class RowArray {
         return pages[pageIndex];
     }
 
-    private static int locateRow(int row) {
-        return row % PAGE_ROW_COUNT * ROW_WORDS;
+    private int locateRow(int row) {
+        return row % PAGE_ROW_COUNT * rowWords;
     }
 }

@@ -10,7 +10,8 @@ final class UndoLog {
     private static final int SLOT_OFFSET = 3;
     private static final int SLOT_SEQUENCES = 4;
     private static final int SLOT_CHECKSUM = 5;
-    private static final int RECORD_WORDS = 6;
+    private static final int SLOT_TIME = 6;
+    private static final int RECORD_WORDS = 7;
     private static final int MAX_IDLE_WORDS = 256 * RECORD_WORDS;
     private static final long[] NO_WORDS = {};
 
@@ -35,7 +36,13 @@ final class UndoLog {
         words[end + SLOT_SEQUENCES] = ((long) rows.getBaseSequence(row, slot) << Integer.SIZE)
                 | Integer.toUnsignedLong(rows.getRecordCount(row, slot));
         words[end + SLOT_CHECKSUM] = rows.getChecksum(row, slot);
+        words[end + SLOT_TIME] = rows.getLogAppendTimeMs(row, slot);
         end += RECORD_WORDS;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if all batches are committed. */
+    long getFirstOffset() {
+        return start < end ? words[start + BATCH_OFFSET] : Long.MAX_VALUE;
     }
 
     void removeRecordsBelow(long offset) {
@@ -70,6 +77,7 @@ final class UndoLog {
                     (int) (sequences >> Integer.SIZE),
                     (int) sequences,
                     (int) words[index + SLOT_CHECKSUM]);
+            rows.setLogAppendTimeMs(row, rows.getNewestSlot(row), words[index + SLOT_TIME]);
             rows.setWord(row, RowArray.STATE, words[index + STATE]);
         }
         return index;

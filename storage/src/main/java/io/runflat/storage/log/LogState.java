@@ -129,7 +129,8 @@ public final class LogState {
                 tail.getEndOffset());
 
         receivedHistory = null;
-        producers.recordBatch(source, index, nowMs);
+        producers.recordBatch(
+                source, index, epochs.findEpochStartOffset(RecordBatches.getLeaderEpoch(source, index)), nowMs);
         return tail.appendBatch(source, index, length);
     }
 

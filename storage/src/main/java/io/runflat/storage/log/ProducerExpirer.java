@@ -43,6 +43,7 @@ final class ProducerExpirer {
             lastExpirationMs = nowMs;
         }
         for (LogState log : logs) {
+            log.producers.expireInheritedRows(nowMs - EARLY_EXPIRATION_MS);
             if (quota.isNearLimit(log.partitionId.topicId())) {
                 CodeProbes.recordHit("storage.early_producer_expiration");
                 log.producers.expireProducers(nowMs - earlyTimeoutMs, log.tail.getCommittedOffset());

@@ -1,0 +1,190 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.TestBroker.AppendResult;
+import io.runflat.replication.admission.AdmissionRules;
+import io.runflat.storage.history.ProducerTable;
+import io.runflat.testkit.ChecksumCollisions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retries that arrive after elections, after the removal of their original, or after the expiration of their producer. */
+class LateRetryTest {
+    private static final long PRODUCER_ID = 42;
+    private static final int BASE_TIMESTAMP_INDEX = 27;
+
+    private final TestCluster cluster = new TestCluster();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "restart", "rebuild"})
+    void deletedBatchKeepsItsResultAfterSeveralElections(String lastLeaderFault) {
+        useLogAppendTime();
+        ByteBuf batch = createBatch(1);
+        sendBatch(createBatch(0));
+        AppendResult original = sendBatch(batch);
+        int sequence = 2;
+        for (int leaderId : List.of(2, 1, 2)) {
+            cluster.electLeader(leaderId, List.of(1, 2, 3));
+            for (int count = 0; count < 10; count++) {
+                sendBatch(createBatch(sequence++));
+            }
+        }
+        deleteRecords();
+        TestBroker lastLeader = cluster.getBroker(3);
+        if (!lastLeaderFault.equals("none")) {
+            lastLeader.crash();
+            if (lastLeaderFault.equals("rebuild")) {
+                lastLeader.fileSystem.wipeDisk();
+            }
+            lastLeader.start();
+            cluster.publishImage();
+            cluster.waitForCatchUp(3);
+        }
+        cluster.electLeader(3, List.of(1, 2, 3));
+        lastLeader.clientsReverseRetries = true;
+
+        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
+        assertThat(lastLeader.getLog().getEndOffset()).isEqualTo(sequence);
+    }
+
+    @Test
+    void deletedBatchKeepsItsLogAppendTime() {
+        useLogAppendTime();
+        ByteBuf batch = createBatch(0);
+        AppendResult original = sendBatch(batch);
+        deleteRecords();
+
+        assertThat(original.logAppendTimeMs).isPositive();
+        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
+    }
+
+    @Test
+    void otherContentWithTheSameChecksumIsASequenceError() {
+        ByteBuf batch = createBatch(0);
+        sendBatch(batch);
+        ByteBuf other = batch.copy().setLong(RecordBatches.HEADER_SIZE, 99);
+        int checksum = ChecksumCollisions.computeChecksum(batch, RecordBatches.HEADER_SIZE, TestBroker.BATCH_SIZE);
+        ChecksumCollisions.forceChecksum(other, RecordBatches.HEADER_SIZE, checksum);
+
+        assertThat(sendBatch(other).error).isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void retryOfAnExpiredProducerIsFoundInTheLog(int sequence, boolean hasLogAppendTime) {
+        if (hasLogAppendTime) {
+            useLogAppendTime();
+        }
+        cluster.commitValues(new long[1_000]);
+        List<ByteBuf> batches = List.of(createBatch(0), createBatch(1));
+        List<AppendResult> originals = batches.stream().map(this::sendBatch).toList();
+        cluster.commitValues(new long[1_000]);
+        expireProducers();
+
+        assertThat(sendUntilAccepted(batches.get(sequence)))
+                .usingRecursiveComparison()
+                .isEqualTo(originals.get(sequence));
+        assertThat(sendUntilAccepted(createBatch(2)).baseOffset).isEqualTo(2_002);
+    }
+
+    @Test
+    void rebuiltReplicaKnowsThatProducersHaveExpired() {
+        cluster.commitValues(7);
+        deleteRecords();
+        ByteBuf batch = createBatch(0);
+        sendBatch(batch);
+        expireProducers();
+        TestBroker nextLeader = cluster.getBroker(3);
+        nextLeader.crash();
+        nextLeader.fileSystem.wipeDisk();
+        nextLeader.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        cluster.electLeader(3, List.of(1, 2, 3));
+
+        assertThat(sendBatch(batch).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void expiredProducerThatRestartsItsSequencesIsStored() {
+        sendBatch(createBatch(0));
+        expireProducers();
+
+        assertThat(sendBatch(createBatch(0)).baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    void expiredProducerContinuesIfItsBatchesAreDeleted() {
+        sendBatch(createBatch(0));
+        deleteRecords();
+        expireProducers();
+
+        assertThat(sendUntilAccepted(createBatch(1)).baseOffset).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 300_000})
+    void unknownProducersContinueWithAnyBackoff(long backoffMs) {
+        List<AppendResult> results = new ArrayList<>();
+        for (int attempt = 0; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+            results.clear();
+            for (long producerId = 0; producerId < 10; producerId++) {
+                results.add(cluster.getBroker(1).append(producerId, producerId, 0, 7));
+            }
+            cluster.scheduler.runForMs(backoffMs);
+        }
+
+        assertThat(results).allMatch(result -> result.error == PartitionError.NONE);
+    }
+
+    private void useLogAppendTime() {
+        cluster.topicConfig = TopicConfig.create(Map.of("message.timestamp.type", "LogAppendTime"), Map.of());
+        cluster.publishImage();
+    }
+
+    private void deleteRecords() {
+        TestBroker leader = cluster.getBroker(cluster.leader);
+        leader.execute(() ->
+                leader.getPartition().advanceLogStartOffset(leader.getLog().getCommittedOffset(), 5_000, _ -> {}));
+        cluster.scheduler.runForMs(2_000);
+    }
+
+    private void expireProducers() {
+        cluster.scheduler.runForMs(TimeUnit.SECONDS.toMillis(10));
+        ProducerTable producers = (ProducerTable) cluster.getBroker(1).getLog().getProducerHistory();
+        producers.expireProducers(Long.MAX_VALUE, Long.MAX_VALUE);
+        assertThat(producers.containsProducer(PRODUCER_ID)).isFalse();
+    }
+
+    private ByteBuf createBatch(int sequence) {
+        ByteBuf batch = cluster.getBroker(1).createBatch(sequence, PRODUCER_ID, 0, sequence);
+        long timestampMs = RecordBatches.getMaxTimestamp(batch, 0);
+        RecordBatches.setAttributesAndMaxTimestamp(
+                batch.setLong(BASE_TIMESTAMP_INDEX, timestampMs), 0, (short) 0, timestampMs);
+        return batch;
+    }
+
+    private AppendResult sendBatch(ByteBuf batch) {
+        return cluster.waitForResult(cluster.getBroker(cluster.leader).appendBatch(batch.copy(), 1));
+    }
+
+    private AppendResult sendUntilAccepted(ByteBuf batch) {
+        AppendResult result = sendBatch(batch);
+        for (int attempt = 1;
+                attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT && result.error != PartitionError.NONE;
+                attempt++) {
+            result = sendBatch(batch);
+        }
+        return result;
+    }
+}

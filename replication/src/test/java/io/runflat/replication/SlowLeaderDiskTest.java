@@ -1,0 +1,69 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The controller asks a leader with a stalled disk for a handover, while a producer without idempotence is connected. */
+class SlowLeaderDiskTest {
+    private static final long CONNECTION_ID = 1;
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker leader = cluster.getBroker(1);
+
+    @BeforeEach
+    void requestHandover() {
+        cluster.waitForResult(leader.appendFromClient(0, CONNECTION_ID));
+        leader.setDiskStalled(true);
+        leader.reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.handoverTarget = 2;
+        cluster.publishImage();
+    }
+
+    @Test
+    void leaderStaysAndAcknowledgesWhileTheProducerIsConnected() {
+        for (long value = 1; value < 30; value++) {
+            TestBroker.AppendResult result = leader.appendFromClient(value, CONNECTION_ID);
+            cluster.scheduler.runForMs(100);
+            assertThat(result.baseOffset).isEqualTo(value);
+            cluster.scheduler.runForMs(900);
+        }
+        assertThat(cluster.proposals).isEmpty();
+
+        leader.getClient(CONNECTION_ID).markClosed();
+        assertThat(cluster.waitForProposal().action()).isEqualTo(Action.COMPLETE_HANDOVER);
+    }
+
+    @Test
+    void leaderStaysIfTheDiskRecoversBeforeTheRequestIsWithdrawn() {
+        leader.reportedHealth = DirectoryHealth.HEALTHY;
+        cluster.publishImage();
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void leaderHandsOverOnceItsDiskIsFull() {
+        cluster.proposals.clear();
+        leader.reportedHealth = DirectoryHealth.FULL;
+        cluster.publishImage();
+
+        assertThat(cluster.proposals).extracting(proposal -> proposal.action()).contains(Action.COMPLETE_HANDOVER);
+    }
+
+    @Test
+    void leaderThatCannotCommitHandsOverBeforeItsBatchesTimeOut() {
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
+        TestBroker.AppendResult result = leader.appendFromClient(1, CONNECTION_ID);
+        cluster.scheduler.runForMs(14_000);
+        assertThat(cluster.proposals).isEmpty();
+
+        assertThat(cluster.waitForProposal().action()).isEqualTo(Action.COMPLETE_HANDOVER);
+        assertThat(result.isDone()).isFalse();
+    }
+}
