@@ -2,18 +2,24 @@ package io.runflat.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.kafka.record.DecodedRecord;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,7 +32,8 @@ class BatchFilterTest {
         ByteBuf batch = createBatch(codec);
         List<DecodedRecord> records = DecodedRecord.decodeBatch(batch, 0);
 
-        ByteBuf filtered = filter.filterBatch(batch, 0, (offset, _, _, _, _) -> offset == 101 || offset == 102);
+        ByteBuf filtered = Unpooled.buffer();
+        filter.filterBatch(batch, 0, (offset, _, _, _, _) -> offset == 101 || offset == 102, filtered);
 
         assertThat(RecordBatches.isValid(filtered, 0, filtered.writerIndex())).isTrue();
         assertThat(DecodedRecord.decodeBatch(filtered, 0))
@@ -48,6 +55,49 @@ class BatchFilterTest {
                 createBatch(codec), 0, (_, _, _, keyLength, isTombstone) -> visits.add(keyLength + " " + isTombstone));
 
         assertThat(visits).containsExactly("0 false", "1 false", "2 true", "-1 false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+    void heapDoesNotDependOnTheSizeOfKeysAndValues(String codec) {
+        byte[] field = new byte[15 << 20];
+        ByteBuf batch = Unpooled.wrappedBuffer(MemoryRecords.withRecords(
+                        Compression.of(codec).build(), new SimpleRecord(field, field), new SimpleRecord(field, field))
+                .buffer());
+        ByteBuf filtered = Unpooled.buffer(batch.writerIndex());
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        filter.filterBatch(batch, 0, (offset, _, _, _, _) -> offset == 1, filtered);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4 << 20);
+        assertThat(DecodedRecord.decodeBatch(filtered, 0)).singleElement().satisfies(record -> {
+            assertThat(record.offset()).isEqualTo(1);
+            assertThat(Arrays.equals(record.key(), field) && Arrays.equals(record.value(), field))
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void longKeysAreEqualOnlyIfAllTheirBytesAre() {
+        byte[] otherKey = new byte[20_000];
+        otherKey[19_999] = 1;
+        SimpleRecord[] records = Stream.of(
+                        new byte[20_000], otherKey, new byte[255], new byte[256], new byte[257], new byte[20_000])
+                .map(key -> new SimpleRecord(key, null))
+                .toArray(SimpleRecord[]::new);
+        ByteBuf batch = Unpooled.wrappedBuffer(
+                MemoryRecords.withRecords(Compression.NONE, records).buffer());
+        List<String> keys = new ArrayList<>();
+
+        filter.visitRecords(
+                batch,
+                0,
+                (_, bytes, index, length, isTombstone) ->
+                        isTombstone && keys.add(HexFormat.of().formatHex(bytes, index, index + length)));
+
+        assertThat(keys.getLast()).isEqualTo(keys.getFirst());
+        assertThat(keys.subList(0, 5)).doesNotHaveDuplicates();
     }
 
     private static ByteBuf createBatch(String codec) {

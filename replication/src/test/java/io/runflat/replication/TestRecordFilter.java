@@ -2,7 +2,6 @@ package io.runflat.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.compaction.RecordFilter;
 
@@ -27,9 +26,11 @@ final class TestRecordFilter implements RecordFilter {
     }
 
     @Override
-    public ByteBuf filterBatch(ByteBuf source, int index, RecordPredicate predicate) {
-        return !RecordBatches.isGap(source, index) && visitRecords(source, index, predicate)
-                ? source.slice(index, RecordBatches.getSize(source, index))
-                : Unpooled.EMPTY_BUFFER;
+    public boolean filterBatch(ByteBuf source, int index, RecordPredicate predicate, ByteBuf output) {
+        boolean isRetained = !RecordBatches.isGap(source, index) && visitRecords(source, index, predicate);
+        if (isRetained) {
+            output.writeBytes(source, index, RecordBatches.getSize(source, index));
+        }
+        return isRetained;
     }
 }

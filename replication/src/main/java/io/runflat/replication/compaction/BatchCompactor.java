@@ -1,7 +1,6 @@
 package io.runflat.replication.compaction;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import java.util.BitSet;
@@ -33,7 +32,7 @@ final class BatchCompactor {
 
     private final int[] pendingIndexes = new int[PREFETCH_COUNT];
     private final int[] pendingLengths = new int[PREFETCH_COUNT];
-    private byte[] pendingBytes = new byte[0];
+    private final byte[] pendingBytes = new byte[PREFETCH_COUNT * RecordFilter.MAX_KEY_BYTES];
     private int pendingCount;
 
     private long mapEndOffset;
@@ -62,16 +61,14 @@ final class BatchCompactor {
         return mapEndOffset;
     }
 
-    /** Replaces each run of emptied batches of one leader epoch with a gap batch. */
-    Output filterBatches(ByteBuf batches) {
+    /** Writes to {@code output}. Replaces each run of emptied batches of one leader epoch with a gap batch. */
+    Output filterBatches(ByteBuf batches, ByteBuf output) {
         hasTombstones = false;
         hasNewTombstones = false;
-        ByteBuf output = Unpooled.buffer(batches.writerIndex());
+        output.ensureWritable(batches.writerIndex());
         int gapIndex = -1;
         for (int index = 0; index < batches.writerIndex(); index += RecordBatches.getSize(batches, index)) {
-            ByteBuf filtered = filter.filterBatch(batches, index, this::retainsRecord);
-            if (filtered.isReadable()) {
-                output.writeBytes(filtered);
+            if (filter.filterBatch(batches, index, this::retainsRecord, output)) {
                 gapIndex = -1;
                 continue;
             }
@@ -92,9 +89,10 @@ final class BatchCompactor {
 
     private boolean mapRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone) {
         if (offset >= mapStartOffset && keyLength != RecordFilter.NO_KEY) {
-            pendingBytes = bytes;
+
             pendingOffsets[pendingCount] = offset;
-            pendingIndexes[pendingCount] = keyIndex;
+            pendingIndexes[pendingCount] = pendingCount * RecordFilter.MAX_KEY_BYTES;
+            System.arraycopy(bytes, keyIndex, pendingBytes, pendingIndexes[pendingCount], keyLength);
             pendingLengths[pendingCount++] = keyLength;
         }
         return pendingCount < PREFETCH_COUNT || mapPendingRecords();

@@ -1,7 +1,6 @@
 package io.runflat.replication.compaction;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
@@ -19,8 +18,8 @@ import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.WorkClass;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +83,7 @@ final class CompactionPass {
         while (ranges.get(rangeIndex).range().endOffset() <= mapEndOffset) {
             rangeIndex++;
         }
-        processChunk(mapEndOffset, compactor::mapKeys, (chunk, endOffset) -> {
+        processChunk(mapEndOffset, (batches, _) -> compactor.mapKeys(batches), (chunk, endOffset) -> {
             mapEndOffset = endOffset;
             if (endOffset < chunk.endOffset()) {
                 startRewriting();
@@ -175,8 +174,13 @@ final class CompactionPass {
         });
     }
 
-    /** Reads from the current range, runs {@code operation} on the compaction thread, and continues with its result. */
-    private <T> void processChunk(long offset, Function<ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult) {
+    /**
+     * Reads from the current range, runs {@code operation} on the compaction thread, and continues with its result. The
+     * operation gets the batches and an output buffer that lasts until {@code onResult} returns. Both are off the heap,
+     * because one batch may have {@code max.message.bytes}.
+     */
+    private <T> void processChunk(
+            long offset, BiFunction<ByteBuf, ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult) {
         HeldRange input = ranges.get(rangeIndex);
         restartTimeout();
         log.getRanges()
@@ -191,25 +195,39 @@ final class CompactionPass {
                         finishPass(false);
                         return;
                     }
-                    ByteBuf batches = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(records.data()));
+                    ByteBuf stored = records.data();
+                    ByteBuf batches = Unpooled.directBuffer(stored.readableBytes())
+                            .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
                     worker.readBytes.add(batches.readableBytes());
-                    worker.loop.execute(() -> {
-                        try {
-                            T result = operation.apply(batches);
-                            loop.execute(() -> {
-                                if (log.getGeneration() != generation) {
-                                    // The key map may describe records that the log no longer has.
-                                    finishPass(false);
-                                } else if (!finished) {
-                                    onResult.accept(records.range(), result);
-                                }
-                            });
-                        } catch (MalformedDataException e) {
-                            LOG.error("Cannot compact {} of partition {}", records.range(), log.getPartitionId(), e);
-                            loop.execute(() -> finishPass(false));
-                        }
-                    });
+                    worker.loop.execute(() -> runOperation(records.range(), batches, operation, onResult));
                 });
+    }
+
+    /** Runs on the compaction thread, and releases {@code batches}. */
+    private <T> void runOperation(
+            OffsetRange range,
+            ByteBuf batches,
+            BiFunction<ByteBuf, ByteBuf, T> operation,
+            BiConsumer<OffsetRange, T> onResult) {
+        ByteBuf output = Unpooled.directBuffer(0);
+        try {
+            T result = operation.apply(batches, output);
+            loop.execute(() -> {
+                if (log.getGeneration() != generation) {
+                    // The key map may describe records that the log no longer has.
+                    finishPass(false);
+                } else if (!finished) {
+                    onResult.accept(range, result);
+                }
+                output.release();
+            });
+        } catch (MalformedDataException e) {
+            output.release();
+            LOG.error("Cannot compact {} of partition {}", range, log.getPartitionId(), e);
+            loop.execute(() -> finishPass(false));
+        } finally {
+            batches.release();
+        }
     }
 
     private void restartTimeout() {

@@ -9,8 +9,11 @@ import io.netty.buffer.ByteBuf;
 public interface RecordFilter {
     int NO_KEY = -1;
 
+    /** A key of this length or more is passed as a substitute of this length, which is equal only for equal keys. */
+    int MAX_KEY_BYTES = 256;
+
     interface RecordPredicate {
-        /** All records of a batch share {@code bytes}, which {@link #visitRecords} leaves intact until the next batch. {@code keyLength} may be {@link #NO_KEY}. */
+        /** {@code bytes} is valid only during the call. {@code keyLength} may be {@link #NO_KEY}. */
         boolean testRecord(long offset, byte[] bytes, int keyIndex, int keyLength, boolean isTombstone);
     }
 
@@ -18,8 +21,8 @@ public interface RecordFilter {
     boolean visitRecords(ByteBuf source, int index, RecordPredicate predicate);
 
     /**
-     * Tests all records, and returns a batch of those that pass, or an empty buffer if none does. That batch keeps the offset
-     * range, the producer fields and the codec, and is valid until the next call.
+     * Tests all records, and appends a batch of those that pass to {@code output}. That batch keeps the offset range, the
+     * producer fields and the codec. Returns false, and appends nothing, if no record passes.
      */
-    ByteBuf filterBatch(ByteBuf source, int index, RecordPredicate predicate);
+    boolean filterBatch(ByteBuf source, int index, RecordPredicate predicate, ByteBuf output);
 }
