@@ -66,12 +66,12 @@ public final class ClusterSimulator {
         SimulationConfig config = SimulationConfig.drawConfig(scheduler.createRandom(), scenario);
         LOG.info("{}", config);
         this.cluster = new SimulatedCluster(scheduler, config);
-        this.history = new HistoryChecker(scheduler::getNowMs, config.retentionMs());
+        this.history = new HistoryChecker(scheduler::getNowMs);
         this.convergence = new ConvergenceChecker(cluster, history);
         List<String> topicNames = IntStream.range(0, config.topicCount())
                 .mapToObj(index -> "topic" + index)
                 .toList();
-        boolean hasTable = scheduler.createRandom().nextBoolean();
+        boolean hasTable = scheduler.createRandom().nextBoolean() || config.scenario() == Scenario.RETENTION_CHANGES;
         AdminClient admin = new AdminClient(cluster, history, topicNames, hasTable);
         this.faults = new FaultInjector(cluster, admin, convergence);
         clients.add(admin);

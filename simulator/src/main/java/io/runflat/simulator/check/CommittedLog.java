@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 
 /** Everything that any client or replica has seen committed in one partition. Nothing in it may ever change. */
 public final class CommittedLog {
@@ -19,15 +18,13 @@ public final class CommittedLog {
     private final NavigableMap<Long, ProducedBatch> producedBatchesByOffset = new TreeMap<>();
     private final NavigableMap<Integer, Long> endOffsetsByEpoch = new TreeMap<>();
     private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>();
-    private final LongSupplier expirationTimeMs;
+
     private long endOffset;
     private long permittedStartOffset;
     private long highestStartOffset;
     private long acknowledgedStartOffset;
 
-    /** Retention may delete the batches that were created up to {@code expirationTimeMs}. */
-    CommittedLog(PartitionId partitionId, LongSupplier expirationTimeMs) {
-        this.expirationTimeMs = expirationTimeMs;
+    CommittedLog(PartitionId partitionId) {
         this.partitionId = partitionId;
     }
 
@@ -56,17 +53,23 @@ public final class CommittedLog {
         return partitionId;
     }
 
-    /** Ends at the first batch that is known to be younger than {@code retention.ms}. */
     long getPermittedStartOffset() {
-        long expiredMs = expirationTimeMs.getAsLong();
-        if (expiredMs >= 0) {
-            permitStartOffset(producedBatchesByOffset.tailMap(permittedStartOffset).entrySet().stream()
-                    .filter(entry -> entry.getValue().creationTimeMs > expiredMs)
-                    .mapToLong(Map.Entry::getKey)
-                    .findFirst()
-                    .orElse(endOffset));
-        }
         return permittedStartOffset;
+    }
+
+    /** Returns the size of the batches between the offsets, or {@link Long#MAX_VALUE} if one of them is unknown. */
+    long measureBytes(long fromOffset, long toOffset) {
+        long sizeBytes = 0;
+        long offset = fromOffset;
+        while (offset < toOffset) {
+            ProducedBatch batch = producedBatchesByOffset.get(offset);
+            if (batch == null) {
+                return Long.MAX_VALUE;
+            }
+            sizeBytes += batch.encodings.getLast().length;
+            offset += batch.getRecordCount();
+        }
+        return sizeBytes;
     }
 
     public void recordAcknowledgedStartOffset(int leaderEpoch, long offset) {
@@ -95,6 +98,10 @@ public final class CommittedLog {
     /** Called with the log start offset of each replica. */
     void recordStartOffset(long offset) {
         highestStartOffset = Math.max(highestStartOffset, offset);
+    }
+
+    public long getHighestStartOffset() {
+        return highestStartOffset;
     }
 
     /** Returns whether some replica has deleted the record at {@code offset}. */

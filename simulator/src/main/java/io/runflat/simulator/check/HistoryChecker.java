@@ -42,19 +42,15 @@ public final class HistoryChecker {
     private final Set<TopicId> compactedTopicIds = new HashSet<>();
     private final KeyValueChecker keyValueChecker = new KeyValueChecker();
     private final LongSupplier nowMs;
-    private final long retentionMs;
+
     private long acknowledgmentCount;
 
-    /** A negative {@code retentionMs} is unlimited. */
-    public HistoryChecker(LongSupplier nowMs, long retentionMs) {
+    public HistoryChecker(LongSupplier nowMs) {
         this.nowMs = nowMs;
-        this.retentionMs = retentionMs;
     }
 
     public CommittedLog getLog(PartitionId partitionId) {
-        return logs.computeIfAbsent(
-                partitionId,
-                _ -> new CommittedLog(partitionId, () -> retentionMs < 0 ? -1 : nowMs.getAsLong() - retentionMs));
+        return logs.computeIfAbsent(partitionId, CommittedLog::new);
     }
 
     public KeyValueChecker getKeyValueChecker() {

@@ -8,9 +8,13 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.DecodedRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,13 @@ public final class KeyValueChecker {
     /** A null {@code value} is a tombstone. */
     public record Entry(String key, @Nullable String value) {}
 
+    /** Bounds a record's bytes other than its key and value. */
+    private static final int RECORD_OVERHEAD_BYTES = 9;
+
+    /** Bounds the bytes that gzip adds to a batch. */
+    private static final int CODEC_OVERHEAD_BYTES = 25;
+
+    private final Set<Long> batchOffsets = new HashSet<>();
     private final NavigableMap<Long, Entry> entriesByOffset = new TreeMap<>();
     private final Map<String, Long> lastOffsetsByKey = new HashMap<>();
 
@@ -30,7 +41,40 @@ public final class KeyValueChecker {
     /** All offsets from here to the last entry are known. */
     private long knownStartOffset;
 
-    public void recordEntry(long offset, Entry entry) {
+    /**
+     * Returns an upper bound of the largest size that the offsets from {@code startOffset} have had when fully compacted, at
+     * any log end up to {@code endOffset}. Returns {@link Long#MAX_VALUE} if one of the records is unknown.
+     */
+    long measureMaxCompactedBytes(long startOffset, long endOffset) {
+        Map<String, Integer> sizesByKey = new HashMap<>();
+        // A batch leaves at most its header, as a gap batch.
+        long sizeBytes = RecordBatches.HEADER_SIZE;
+        long maxBytes = 0;
+        for (long offset = startOffset; offset < endOffset; offset++) {
+            Entry entry = entriesByOffset.get(offset);
+            if (entry == null) {
+                return Long.MAX_VALUE;
+            }
+            int recordBytes = RECORD_OVERHEAD_BYTES
+                    + CODEC_OVERHEAD_BYTES
+                    + entry.key().length()
+                    + Objects.requireNonNullElse(entry.value(), "").length();
+            sizeBytes += recordBytes - Objects.requireNonNullElse(sizesByKey.put(entry.key(), recordBytes), 0);
+            sizeBytes += batchOffsets.contains(offset) ? RecordBatches.HEADER_SIZE : 0;
+            maxBytes = Math.max(maxBytes, sizeBytes);
+        }
+        return maxBytes;
+    }
+
+    /** Called with the records of an acknowledged batch. */
+    public void recordBatch(long baseOffset, List<Entry> entries) {
+        batchOffsets.add(baseOffset);
+        for (int index = 0; index < entries.size(); index++) {
+            recordEntry(baseOffset + index, entries.get(index));
+        }
+    }
+
+    private void recordEntry(long offset, Entry entry) {
         if (offset > (entriesByOffset.isEmpty() ? 0 : entriesByOffset.lastKey() + 1)) {
             knownStartOffset = offset;
         }
@@ -51,6 +95,7 @@ public final class KeyValueChecker {
     void checkBatch(Object origin, ByteBuf source, int index, long committedEndOffset) {
         Map<String, Long> purgedOffsets = purgedOffsetsBySource.computeIfAbsent(origin, _ -> new HashMap<>());
         long nextOffset = RecordBatches.getBaseOffset(source, index);
+        batchOffsets.add(nextOffset);
         for (DecodedRecord record : DecodedRecord.decodeBatch(source, index)) {
             checkRemovedOffsets(nextOffset, record.offset(), committedEndOffset, purgedOffsets);
             nextOffset = record.offset() + 1;

@@ -26,11 +26,18 @@ public final class ReplicaChecker {
     private final SimulatedCluster cluster;
     private final HistoryChecker history;
     private final CopyChecker copyChecker;
+    private final DeletionChecker deletions;
 
     public ReplicaChecker(SimulatedCluster cluster, HistoryChecker history) {
         this.cluster = cluster;
         this.history = history;
         this.copyChecker = new CopyChecker(cluster);
+        this.deletions = new DeletionChecker(history, cluster.getScheduler()::getNowMs);
+        cluster.addImageListener(image -> image.topics().values().forEach(topic -> {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                deletions.recordConfig(new PartitionId(topic.id(), index), topic.config());
+            }
+        }));
     }
 
     /** Called on the replica's event loop when it opens. */
@@ -158,6 +165,9 @@ public final class ReplicaChecker {
                 previous = readOffset;
                 readOffset = history.readAndCheck(broker, partition, readOffset, READ_SIZE);
             }
+            if (!partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+                deletions.checkStartOffset(broker, partition.getId(), partition.getLogStartOffset());
+            }
         }
 
         /** Backfilled data is left to the consumers too, since a read would change the order of the backfill. */
@@ -203,15 +213,6 @@ public final class ReplicaChecker {
                         partition.getLogStartOffset(),
                         deletedOffset);
             }
-            checkPromise(
-                    partition.getLogStartOffset() <= log.getPermittedStartOffset()
-                            || partition.getTopic().config().retentionBytes() >= 0
-                            || partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME),
-                    "P1: %s has log start offset %d in %s, but only offsets below %d were to be deleted",
-                    broker,
-                    partition.getLogStartOffset(),
-                    partition.getId(),
-                    log.getPermittedStartOffset());
         }
     }
 }

@@ -12,6 +12,8 @@ public enum Scenario {
     SEQUENCE_RESTARTS(1),
     /** Like {@link #MIXED}, with a short {@code retention.ms}, arbitrary timestamps and one wrong clock. */
     TIME_RETENTION(2),
+    /** Like {@link #MIXED}, with restarts and isolation, while the retention limits and the cleanup policy change. */
+    RETENTION_CHANGES(2),
     /** One slow disk or planned leader change at a time. Producers without idempotence keep their order. */
     HANDOVERS(2),
     /** One broker is cut off from the controllers only. No client waits for more than 5 s. */

@@ -46,6 +46,9 @@ public record SimulationConfig(
         double followUpProbability,
         List<FaultType> faultTypes) {
 
+    private static final List<FaultType> RETENTION_FAULT_TYPES =
+            List.of(FaultType.GRACEFUL_RESTART, FaultType.CONTROLLER_ISOLATION, FaultType.PREFERRED_ELECTION);
+
     /** A null {@code requiredScenario} leaves the scenario to {@code random}. */
     public static SimulationConfig drawConfig(RandomGenerator random, @Nullable Scenario requiredScenario) {
         Scenario scenario = Objects.requireNonNullElse(requiredScenario, Scenario.drawScenario(random));
@@ -69,7 +72,9 @@ public record SimulationConfig(
                 random.nextInt(8) == 0 && !scenario.hasSingleFaults()
                         ? Randomness.drawLogUniform(random, 16 << 10, 256 << 10)
                         : 64 << 20,
-                scenario == Scenario.TIME_RETENTION ? random.nextInt(2_000, 8_000) : -1,
+                scenario == Scenario.TIME_RETENTION || scenario == Scenario.RETENTION_CHANGES
+                        ? random.nextInt(2_000, 8_000)
+                        : -1,
                 random.nextBoolean()
                         ? ControllerConfig.DEFAULT_RECOVERY_WAIT_MS
                         : Randomness.drawLogUniform(random, 100, 10_000),
@@ -83,7 +88,8 @@ public record SimulationConfig(
                 random.nextBoolean() ? 0 : random.nextDouble(0.7),
                 Arrays.stream(FaultType.values())
                         .filter(type -> random.nextDouble() < faultProbability
-                                || (scenario == Scenario.TIME_RETENTION && type == FaultType.CLOCK_JUMP))
+                                || (scenario == Scenario.TIME_RETENTION && type == FaultType.CLOCK_JUMP)
+                                || (scenario == Scenario.RETENTION_CHANGES && RETENTION_FAULT_TYPES.contains(type)))
                         .toList());
     }
 

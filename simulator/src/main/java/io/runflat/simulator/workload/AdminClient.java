@@ -19,6 +19,7 @@ import io.runflat.replication.PartitionError;
 import io.runflat.simulator.check.HistoryChecker;
 import io.runflat.simulator.check.KeyValueChecker;
 import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
@@ -33,13 +34,14 @@ import org.slf4j.LoggerFactory;
 public final class AdminClient extends SimulatedClient {
     private static final Logger LOG = LoggerFactory.getLogger(AdminClient.class);
     private static final long STEP_INTERVAL_MS = 100;
+    private static final int MEAN_STEPS_PER_RETENTION_CHANGE = 10;
     private static final int TIMEOUT_MS = 3_000;
     private static final int REPLICATION_FACTOR = 3;
 
     private final HistoryChecker history;
     private final List<String> topicNames;
 
-    /** Includes the compacted topic, which is neither deleted nor trimmed. */
+    /** Includes the compacted topic, which no request deletes or trims. */
     private final List<String> createdNames;
 
     private final List<TopicId> deletedTopicIds = new ArrayList<>();
@@ -56,11 +58,19 @@ public final class AdminClient extends SimulatedClient {
 
     @Override
     public boolean isFinished() {
-        return cluster.getCommittedImage().topicsByName().keySet().containsAll(createdNames);
+        return !changesRetention()
+                && cluster.getCommittedImage().topicsByName().keySet().containsAll(createdNames);
+    }
+
+    private boolean changesRetention() {
+        return cluster.getConfig().scenario() == Scenario.RETENTION_CHANGES && !isFinishing();
     }
 
     @Override
     void runStep() {
+        if (changesRetention() && random.nextInt(MEAN_STEPS_PER_RETENTION_CHANGE) == 0) {
+            changeRetention();
+        }
         for (String name : createdNames) {
             if (!cluster.getCommittedImage().topicsByName().containsKey(name)) {
                 createTopic(name);
@@ -109,6 +119,36 @@ public final class AdminClient extends SimulatedClient {
             return new AlterTopicConfigsRequest(
                     List.of(new AlterTopicConfigsRequest.Topic(topic.id(), List.of(change), false)), false);
         });
+    }
+
+    private void changeRetention() {
+        TopicInfo topic = cluster.getCommittedImage().topicsByName().get(Randomness.pickElement(random, createdNames));
+        if (topic == null) {
+            return;
+        }
+        Map<String, String> settings = new TreeMap<>();
+        if (topic.config().isCompacted()) {
+            settings.put("cleanup.policy", random.nextInt(4) == 0 ? "compact" : "compact,delete");
+            settings.put("retention.ms", "-1");
+            settings.put("segment.bytes", "1024");
+            settings.put("retention.bytes", drawLimit(256, 8 << 10));
+        } else {
+            settings.put("retention.ms", random.nextBoolean() ? "-1" : drawLimit(1_000, 8_000));
+            settings.put("retention.bytes", drawLimit(1 << 10, 32 << 10));
+            settings.put("segment.bytes", Integer.toString(Randomness.drawLogUniform(random, 2 << 10, 32 << 10)));
+        }
+        List<AlterTopicConfigsRequest.Change> changes = settings.entrySet().stream()
+                .map(setting -> new AlterTopicConfigsRequest.Change(
+                        setting.getKey(), AlterTopicConfigsRequest.Operation.SET, setting.getValue()))
+                .toList();
+        sendRequest(
+                new AlterTopicConfigsRequest(
+                        List.of(new AlterTopicConfigsRequest.Topic(topic.id(), changes, false)), false),
+                _ -> {});
+    }
+
+    private String drawLimit(int minValue, int maxValue) {
+        return random.nextInt(3) == 0 ? "-1" : Integer.toString(Randomness.drawLogUniform(random, minValue, maxValue));
     }
 
     public void electPreferredLeader() {

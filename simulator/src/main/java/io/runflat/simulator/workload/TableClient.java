@@ -98,13 +98,13 @@ public final class TableClient extends SimulatedClient {
                 metadata.requestRefresh();
                 return;
             }
-            for (int index = 0; index < entries.size(); index++) {
-                history.getKeyValueChecker().recordEntry(result.baseOffset() + index, entries.get(index));
-            }
+            history.getKeyValueChecker().recordBatch(result.baseOffset(), entries);
         });
     }
 
     private void fetchBatches(int leaderId) {
+        fetchOffset =
+                Math.max(fetchOffset, history.getLog(metadata.getPartitionId(0)).getHighestStartOffset());
         FetchRequestData request = new FetchRequestData()
                 .setMaxBytes(1 << 20)
                 .setTopics(List.of(new FetchRequestData.FetchTopic()

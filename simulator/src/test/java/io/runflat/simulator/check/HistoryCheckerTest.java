@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.metadata.TopicConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,7 +20,8 @@ class HistoryCheckerTest {
     private static final PartitionId PARTITION = new PartitionId(new TopicId(1, 1), 0);
 
     private long nowMs;
-    private final HistoryChecker history = new HistoryChecker(() -> nowMs, RETENTION_MS);
+    private final HistoryChecker history = new HistoryChecker(() -> nowMs);
+    private final DeletionChecker deletions = new DeletionChecker(history, () -> nowMs);
     private final BatchStream stream = history.createStream("topic", 0, "producer");
 
     @BeforeEach
@@ -81,14 +84,48 @@ class HistoryCheckerTest {
 
     @Test
     void permitsDeletionOnlyAfterRetentionTime() {
+        setConfig("retention.ms", RETENTION_MS);
         acknowledgeBatch(createBatch(2), 0);
         nowMs = 1;
         acknowledgeBatch(createBatch(2), 2);
 
         nowMs = RETENTION_MS - 1;
-        assertThat(history.getLog(PARTITION).getPermittedStartOffset()).isZero();
+        assertStartOffsetIsRejected(2);
         nowMs = RETENTION_MS;
-        assertThat(history.getLog(PARTITION).getPermittedStartOffset()).isEqualTo(2);
+        deletions.checkStartOffset("broker", PARTITION, 2);
+        assertStartOffsetIsRejected(4);
+    }
+
+    @Test
+    void rejectsDeletionByReplacedSettings() {
+        setConfig("retention.ms", RETENTION_MS);
+        acknowledgeBatch(createBatch(2), 0);
+        nowMs = RETENTION_MS - 1;
+        setConfig("retention.ms", -1);
+        nowMs = 2 * RETENTION_MS;
+
+        assertStartOffsetIsRejected(2);
+    }
+
+    @Test
+    void permitsDeletionOnlyAboveRetentionBytes() {
+        ProducedBatch first = createBatch(2);
+        setConfig("retention.bytes", first.encodings.getLast().length + 1);
+        acknowledgeBatch(first, 0);
+        acknowledgeBatch(createBatch(2), 2);
+        assertStartOffsetIsRejected(2);
+
+        acknowledgeBatch(createBatch(2), 4);
+        deletions.checkStartOffset("broker", PARTITION, 2);
+    }
+
+    private void setConfig(String name, long value) {
+        deletions.recordConfig(PARTITION, TopicConfig.create(Map.of(name, Long.toString(value)), Map.of()));
+    }
+
+    private void assertStartOffsetIsRejected(long offset) {
+        assertThatThrownBy(() -> deletions.checkStartOffset("broker", PARTITION, offset))
+                .hasMessageStartingWith("P1");
     }
 
     @Test
