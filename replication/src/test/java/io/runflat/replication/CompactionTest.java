@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
     private static final int KEY_COUNT = 10;
@@ -242,6 +243,27 @@ class CompactionTest {
         cluster.network.unblockAllLinks();
         cluster.waitForCatchUp(3);
         assertThat(readRecords(third)).isEqualTo(readRecords(first));
+    }
+
+    @Test
+    @ExpectedToFail("An unrecognized disk rollback restores a value whose tombstone only a follower has removed")
+    void restoredReplicaServesNoValueWhoseTombstoneAFollowerHasRemoved() {
+        keepValueOnlyOnThird();
+        // The absence from the replicas stands for a pass that the rollback undoes.
+        third.crash();
+        first.renewsLease = false;
+        cluster.replicas = List.of(1, 2);
+        cluster.commitIsr(1, 2);
+        cluster.scheduler.runForMs(60_000);
+        assertThat(readRecords(second)).doesNotContain(DELETION);
+
+        cluster.replicas = List.of(1, 2, 3);
+        third.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(readRecords(third)).doesNotContain(OLD_VALUE);
     }
 
     @Test

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retention by time with wrong clocks of producers, the broker and the controllers. */
 final class RetentionClockTest {
@@ -169,6 +170,20 @@ final class RetentionClockTest {
         storage.wallClockErrorMs = YEAR_MS;
 
         assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS - 5_000);
+    }
+
+    @Test
+    @ExpectedToFail("A forward step of most clocks during downtime expires records early")
+    void forwardStepDuringDowntimeDeletesNothingEarly() {
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        storage.wallClockErrorMs = YEAR_MS;
+        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
+        restartStorage();
+        storage.scheduler.runForMs(TOLERANCE_MS);
+
+        assertThat(log.getStartOffset()).isZero();
     }
 
     @Test
