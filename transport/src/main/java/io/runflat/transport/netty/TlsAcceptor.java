@@ -8,11 +8,16 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.runflat.transport.tls.TlsContext;
 import io.runflat.transport.tls.TlsErrors;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +55,20 @@ public final class TlsAcceptor {
         channel.pipeline().addLast(handler, new ChannelMover());
     }
 
+    /** A handshake checks neither the certificate of a resumed session nor one that is itself in the trust store. */
+    private static boolean hasExpiredCertificate(Channel channel) {
+        try {
+            SSLSession session =
+                    channel.pipeline().get(SslHandler.class).engine().getSession();
+            ((X509Certificate) session.getPeerCertificates()[0]).checkValidity();
+            return false;
+        } catch (SSLPeerUnverifiedException | CertificateNotYetValidException _) {
+            return false;
+        } catch (CertificateExpiredException _) {
+            return true;
+        }
+    }
+
     /** Holds the data that arrived with the end of the handshake until the channel is on its final loop. */
     private final class ChannelMover extends ChannelInboundHandlerAdapter {
         private final Queue<ByteBuf> earlyData = new ArrayDeque<>();
@@ -60,6 +79,11 @@ public final class TlsAcceptor {
                 return;
             }
             Channel channel = context.channel();
+            if (completion.isSuccess() && hasExpiredCertificate(channel)) {
+                LOG.info("The TLS handshake with {} failed: its certificate has expired", channel.remoteAddress());
+                context.close();
+                return;
+            }
             if (completion.isSuccess()) {
                 channel.config().setAutoRead(false);
                 NettyEventLoop loop =

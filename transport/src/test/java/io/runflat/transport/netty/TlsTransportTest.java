@@ -18,6 +18,7 @@ import io.runflat.transport.tls.TlsSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class TlsTransportTest {
@@ -97,6 +102,32 @@ class TlsTransportTest {
                 bindListener(new TlsAcceptor(context, 100, loops, _ -> fatalErrors.add(new AssertionError())));
         try (Socket socket = new Socket(InetAddress.ofLiteral(HOST), endpoint.port())) {
             assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(10);
+        }
+    }
+
+    /** Like that of a resumed session, a certificate that is itself trusted passes the handshake without a check. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAnExpiredCertificateThatTheHandshakeDidNotCheck(boolean isExpired) throws Exception {
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=client")
+                .setIsCertificateAuthority(true)
+                .notBefore(Instant.EPOCH)
+                .notAfter(
+                        isExpired ? Instant.EPOCH.plusSeconds(1) : Instant.now().plusSeconds(3_600))
+                .buildSelfSigned();
+        Map<String, String> settings = createSettings("node", HOST, authority);
+        settings.put("ssl.truststore.certificates", identity.getCertificatePEM());
+        TlsContext context = TlsContext.loadForListener(new TlsSettings(settings::get), ClientAuth.REQUIRE);
+        Endpoint endpoint = bindListener(new TlsAcceptor(context, 10_000, List.of(loops.get(1)), channel -> {
+            var _ = channel.writeAndFlush(channel.alloc().buffer().writeByte(7));
+        }));
+        SSLContext client = SSLContext.getInstance("TLS");
+        client.init(
+                identity.toKeyManagerFactory().getKeyManagers(), new TrustManager[] {authority.toTrustManager()}, null);
+
+        try (Socket socket = client.getSocketFactory().createSocket(InetAddress.ofLiteral(HOST), endpoint.port())) {
+            assertThat(socket.getInputStream().read()).isEqualTo(isExpired ? -1 : 7);
         }
     }
 
