@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -109,6 +110,23 @@ class SaslTest {
         assertThat(client.receiveResponse(SaslAuthenticateResponseData.class).errorCode())
                 .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
         assertThat(client.isClosedWithin(10)).isTrue();
+    }
+
+    @Test
+    void unknownUsersShowEveryFormOfStoredParameters() {
+        SecurityState state = new SecurityState();
+        for (String user : List.of("alice", "bob", "carol")) {
+            boolean isUnusual = user.equals("carol");
+            byte[] salt = isUnusual ? new byte[64] : "a".repeat(26).getBytes(UTF_8);
+            state.setCredential(
+                    new ScramCredential.Key(user, ScramMechanism.SHA_256),
+                    ScramKeys.createCredential(ScramMechanism.SHA_256, isUnusual ? 10_000 : 4096, salt, new byte[32]));
+        }
+        broker.securityImage = state.createImage();
+
+        assertThat(IntStream.range(0, 20).mapToObj(index -> requestScramParameters("nobody" + index)))
+                .anyMatch(parameters -> parameters.matches(",s=.{88},i=10000"))
+                .anyMatch(parameters -> parameters.matches(",s=.{32,36},i=4096"));
     }
 
     @Test
