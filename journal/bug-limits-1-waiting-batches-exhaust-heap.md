@@ -8,6 +8,6 @@
 
 **Fix.** The append's callback makes the copy. For clients it is direct memory in the `requests` pool (`HeldBatchMemory`). Connections with held batches stop being read at half of the pool, so that others keep pipelining. At twice the pool no large request is admitted, and reads shrink to 64 KiB while the pool is exhausted. Refusing batches instead would reorder those without a producer ID; keeping the frame would pin a whole read buffer for a small batch.
 
-**Test.** `HeldBatchTest`.
+**Test.** `HeldBatchTest`, `BatchCopyTest`.
 
 **Cost.** While held batches exhaust the pool, other producers of the broker have one request in flight; at twice the pool their requests above 64 KiB wait.

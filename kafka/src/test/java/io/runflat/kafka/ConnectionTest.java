@@ -6,6 +6,7 @@ import static io.runflat.kafka.TestRequests.createPosition;
 import static io.runflat.kafka.TestRequests.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.runflat.kafka.network.ClientMemory;
@@ -259,6 +260,23 @@ class ConnectionTest {
         broker.scheduler.runForMs(100);
 
         assertThat(partition.batches).hasSize(1100);
+    }
+
+    @Test
+    void waitingRequestsDoNotPinTheirReadBuffer() {
+        ByteBuf input = client.channel.alloc().directBuffer(1 << 20);
+        for (int i = 0; i < 3; i++) {
+            input.writeBytes(client.encodeRequest(createFetch(topic, createPosition(0, 0)), 12));
+        }
+
+        client.channel.writeInbound(input);
+
+        assertThat(client.hasResponseWithin(100)).isFalse();
+        assertThat(broker.process.getAllocatedBytes()).isLessThan(1_000);
+        for (int i = 0; i < 3; i++) {
+            assertThat(client.receiveResponse(FetchResponseData.class).errorCode())
+                    .isZero();
+        }
     }
 
     private static long receiveBaseOffset(TestClient receiver) {

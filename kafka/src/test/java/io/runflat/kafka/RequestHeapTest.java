@@ -88,6 +88,16 @@ class RequestHeapTest {
         assertThat(partition.batches).isEmpty();
     }
 
+    @Test
+    void longPollDoesNotKeepThePoolExhausted() {
+        client.sendRequest(createWideFetch(PARTITION_COUNT).setMaxWaitMs(60_000), 4);
+        broker.scheduler.runForMs(100);
+
+        otherClient.sendRequest(createWideFetch(PARTITION_COUNT).setMaxWaitMs(0), 4);
+
+        assertThat(otherClient.hasResponseWithin(1_000)).isTrue();
+    }
+
     private ProduceRequestData createWideProduce(int partitionCount) {
         return createProduce(
                 topic, Collections.nCopies(partitionCount, createBatch(10)).toArray(byte[][]::new));

@@ -26,6 +26,9 @@ final class ConnectionFetcher {
     static final int DISK_READ_TIMEOUT_MS = 1000;
 
     static final int MAX_WAIT_MS = 60_000;
+    /** The clients' default. */
+    private static final int LOW_MEMORY_WAIT_MS = 500;
+
     private static final int MIN_TOPIC_ID_VERSION = 13;
 
     private final ClientConnection connection;
@@ -148,13 +151,20 @@ final class ConnectionFetcher {
     }
 
     private void startOperation(FetchOperation started, FetchRequestData data) {
-        int maxWaitMs = data.minBytes() <= 0 ? 0 : Math.clamp(data.maxWaitMs(), 0, MAX_WAIT_MS);
+        int maxWaitMs = data.minBytes() <= 0 ? 0 : Math.clamp(data.maxWaitMs(), 0, getWaitLimitMs());
         long nowMs = loop.getClock().getMonotonicMs();
         operation = started;
         waitDeadlineMs = nowMs + maxWaitMs;
         finalDeadlineMs = nowMs + Math.max(maxWaitMs, DISK_READ_TIMEOUT_MS);
         checkDeadlines(nowMs);
         started.startReading();
+    }
+
+    /** Other connections' fetches wait while the pool is exhausted, so a request that leaves it so must not hold it long. */
+    private int getWaitLimitMs() {
+        return connection.getMemory().getBudget(ClientMemory.Pool.FETCH_HEAP).isExhausted()
+                ? LOW_MEMORY_WAIT_MS
+                : MAX_WAIT_MS;
     }
 
     /** After a leader change, the client's Metadata or OffsetForLeaderEpoch request would wait behind an idle fetch. */

@@ -196,6 +196,8 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             }
             dispatcher.addFrame(frame);
         }
+        frames.compactInputs();
+        dispatcher.compactPendingFrame();
         if (connection.isDraining() && dispatcher.isIdle()) {
             connection.markClosed();
         } else if (!connection.isClosed()) {

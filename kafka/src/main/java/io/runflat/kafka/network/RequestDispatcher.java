@@ -59,6 +59,12 @@ final class RequestDispatcher {
         heapWait.reset();
     }
 
+    void compactPendingFrame() {
+        if (pendingFrame != null) {
+            pendingFrame = RequestFrameDecoder.compactBuffer(pendingFrame);
+        }
+    }
+
     /** The size of the frame that waits, or 0. */
     int getPendingBytes() {
         return pendingFrame == null ? 0 : pendingFrame.readableBytes();

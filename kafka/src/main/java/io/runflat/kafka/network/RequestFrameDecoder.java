@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.MalformedDataException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ final class RequestFrameDecoder {
     static final int MIN_FRAME_BYTES = 10;
 
     private static final int GROWTH_FACTOR = 4;
+    private static final int MAX_UNUSED_BYTES = 16 * 1024;
 
     /** {@code settingName} is the setting that {@code maxBytes} comes from. */
     record SizeRange(int minBytes, int maxBytes, String settingName) {}
@@ -77,6 +79,27 @@ final class RequestFrameDecoder {
             frameSize = 0;
         }
         return frame;
+    }
+
+    /** Called while the input has to wait; see {@link #compactBuffer}. */
+    void compactInputs() {
+        for (int count = inputs.size(); count > 0; count--) {
+            inputs.add(compactBuffer(inputs.remove()));
+        }
+    }
+
+    /**
+     * Replaces {@code buffer} with a copy if it pins a read buffer that is far larger than its readable bytes, which alone are
+     * charged.
+     */
+    static ByteBuf compactBuffer(ByteBuf buffer) {
+        int length = buffer.readableBytes();
+        if (Objects.requireNonNullElse(buffer.unwrap(), buffer).capacity() <= 2L * length + MAX_UNUSED_BYTES) {
+            return buffer;
+        }
+        ByteBuf copy = buffer.alloc().directBuffer(length, length).writeBytes(buffer);
+        buffer.release();
+        return copy;
     }
 
     void releaseBuffers() {
