@@ -36,15 +36,25 @@ final class FailureReporter {
         stopMember(cause, /* isRecoverable= */ true);
     }
 
+    /** No new member can open files that Ratis still holds, so this is fatal after a recoverable failure too. */
+    synchronized void reportShutdownFailure(IOException cause) {
+        if (recoverable || !isStopping()) {
+            notifyHandler(cause, /* isRecoverable= */ false);
+        }
+    }
+
     private synchronized void stopMember(Throwable cause, boolean isRecoverable) {
         if (!isStopping()) {
-            recoverable = isRecoverable;
-            requestStop();
-            String description = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
-            failureHandler.handleFailure(
-                    new IOException("The metadata log in " + directory + " failed: " + description, cause),
-                    isRecoverable);
+            notifyHandler(cause, isRecoverable);
         }
+    }
+
+    private void notifyHandler(Throwable cause, boolean isRecoverable) {
+        recoverable = isRecoverable;
+        requestStop();
+        String description = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
+        failureHandler.handleFailure(
+                new IOException("The metadata log in " + directory + " failed: " + description, cause), isRecoverable);
     }
 
     /** A failed write or sync is never retried. Ratis cancels work by interruption, which is no disk failure. */

@@ -197,6 +197,16 @@ final class QuorumMember {
             entryWriter.close();
             // Ratis logs an error for each request that arrives while it closes.
             peerServer.close(SHUTDOWN_STEP_TIMEOUT_MS);
+            client.close();
+            closeServer(division);
+        }
+    }
+
+    private void closeServer(RaftServer.Division division) throws InterruptedException {
+        try {
+            RatisShutdown.closeServer(division);
+        } catch (IOException e) {
+            failures.reportShutdownFailure(e);
         }
     }
 

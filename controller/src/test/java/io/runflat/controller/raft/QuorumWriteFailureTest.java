@@ -4,11 +4,16 @@ import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -76,6 +81,35 @@ class QuorumWriteFailureTest {
         }
     }
 
+    /** A cold JVM closes Ratis too slowly for the race with its updater thread. */
+    @RepeatedTest(4)
+    void rejoinsAfterDiskFilledWhileCommittedEntriesWereNotApplied() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            TestMember member = startSingleVoter(quorum, 73);
+            long term = member.getLeadership().term();
+            Path segment = quorum.findFiles(73, "log_inprogress_.*").getFirst();
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            member.blockLoop(release);
+            for (int number = 1; number <= 100; number++) {
+                member.appendEntryDirectly(term, "queued-" + number);
+            }
+            waitUntil("the last entry", () -> readText(segment).contains("queued-100"));
+
+            member.setDiskState(TestMember.DiskState.FULL);
+            member.appendEntryDirectly(term, "unwritten");
+            waitUntil(
+                    "the end of the log's thread",
+                    () -> findThreads(member, "SegmentedRaftLogWorker.*").isEmpty());
+            release.complete(null);
+            member.setDiskState(TestMember.DiskState.HEALTHY);
+
+            waitUntil("a new term", () -> member.getLeadership().term() > term);
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+            assertThat(member.getEntries()).contains("queued-100");
+        }
+    }
+
     @Test
     void exceptionOnRatisThreadOfRunningMemberIsFatal() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
@@ -94,11 +128,21 @@ class QuorumWriteFailureTest {
     }
 
     private static ThreadGroup findLeaderThreadGroup(TestMember member) {
+        return findThreads(member, "LeaderStateImpl").getFirst().getThreadGroup();
+    }
+
+    private static List<Thread> findThreads(TestMember member, String suffixPattern) {
         return Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().matches(member.getNodeId() + "@.*LeaderStateImpl"))
-                .findFirst()
-                .orElseThrow()
-                .getThreadGroup();
+                .filter(thread -> thread.getName().matches(member.getNodeId() + "@.*" + suffixPattern))
+                .toList();
+    }
+
+    private static String readText(Path file) {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void throwOnThreadOf(ThreadGroup group) throws InterruptedException {

@@ -15,6 +15,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -104,6 +105,16 @@ final class TestMember implements MetadataLog.Listener {
     void appendEntry(long term, String name, int size) {
         byte[] entry = createEntry(name, size);
         controllerLoop.execute(() -> log.append(term, entry));
+    }
+
+    /** Delivers no event until {@code release} completes. */
+    void blockLoop(CompletableFuture<Void> release) {
+        controllerLoop.execute(release::join);
+    }
+
+    /** Works while the loop is blocked. */
+    void appendEntryDirectly(long term, String name) {
+        log.append(term, createEntry(name, 100));
     }
 
     void appendVersion1Entry(long term, String name, int size) {
