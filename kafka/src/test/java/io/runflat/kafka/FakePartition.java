@@ -120,6 +120,10 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
             return;
         }
         PartitionError error = isLeader() ? appendError : checkLeader(ANY_EPOCH);
+        if (isLeader() && callback.violatesTopicRules()) {
+            callback.onAppendComplete(PartitionError.TOPIC_RULE_VIOLATED, -1);
+            return;
+        }
         AppendOrigin origin = callback.getOrigin();
         BatchIdentity identity = BatchIdentity.readIdentity(source, index, length);
         if (isLeader() && origin.refusals().overtakesRetry(getId(), identity, origin)) {

@@ -9,7 +9,6 @@ import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordPosition;
-import io.runflat.metadata.TopicConfig;
 import io.runflat.testkit.fuzz.FuzzMessage;
 import io.runflat.testkit.fuzz.FuzzTest;
 import java.io.IOException;
@@ -68,7 +67,7 @@ class RecordBatchFuzzTest extends FuzzTest {
 
     private static void checkBatch(byte[] batch) {
         ByteBuf buffer = Unpooled.wrappedBuffer(batch);
-        if (BatchValidator.checkHeader(buffer, 0, batch.length, TopicConfig.DEFAULT, ApiKeys.PRODUCE.latestVersion())
+        if (BatchValidator.checkHeader(buffer, 0, batch.length, ApiKeys.PRODUCE.latestVersion())
                 .isFailure()) {
             return;
         }

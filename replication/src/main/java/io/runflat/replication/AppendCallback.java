@@ -33,6 +33,14 @@ public interface AppendCallback {
     /** Called when the batch's bytes are no longer needed, whether or not it was copied. Idempotent. */
     default void releaseBatchCopy() {}
 
+    /**
+     * Returns whether the topic's settings forbid appending the batch now. It can still succeed as the retry of a batch that they
+     * allowed. Only its header is known to be valid.
+     */
+    default boolean violatesTopicRules() {
+        return false;
+    }
+
     /** Returns null for an append of the broker itself. */
     default @Nullable AppendOrigin getOrigin() {
         return null;

@@ -144,6 +144,36 @@ class ForwardingTest {
         assertThat(leader.readCommitted()).containsExactly(1L, 2L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void identicalBatchesKeepTheirPositions(int forwardingCount) {
+        List<ByteBuf> batches = List.of(batch, batch, createBatch(2));
+        for (int count = 0; count < forwardingCount; count++) {
+            batches.forEach(source -> formerLeader.appendBatch(source.copy(), CONNECTION_ID));
+            cluster.scheduler.runForMs(200);
+        }
+        batches.reversed().forEach(source -> sendBatch(leader, source));
+
+        assertThat(leader.readCommitted()).containsExactly(1L, 1L, 2L);
+    }
+
+    @Test
+    void batchThatViolatesTheTopicRulesIsNotForwarded() {
+        formerLeader.batchesViolateTopicRules = true;
+
+        assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));
+    }
+
+    @Test
+    void stoppingBrokerCompletesItsQueuedBatches() {
+        AppendResult queued = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(1);
+        formerLeader.stopReads();
+        cluster.scheduler.runForMs(1);
+
+        assertThat(queued.error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
     private void assertRefusedAndStored(AppendResult result, Long... expectedValues) {
         assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
         cluster.scheduler.runForMs(1_000);

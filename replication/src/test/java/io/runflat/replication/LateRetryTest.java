@@ -147,6 +147,20 @@ class LateRetryTest {
         assertThat(results).allMatch(result -> result.error == PartitionError.NONE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storedRetrySucceedsAlthoughTheTopicRulesNowForbidIt(boolean isExpired) {
+        ByteBuf batch = createBatch(0);
+        sendBatch(batch);
+        if (isExpired) {
+            expireProducers();
+        }
+        cluster.getBroker(1).batchesViolateTopicRules = true;
+
+        assertThat(sendBatch(batch).baseOffset).isZero();
+        assertThat(sendBatch(createBatch(1)).error).isEqualTo(PartitionError.TOPIC_RULE_VIOLATED);
+    }
+
     private void useLogAppendTime() {
         cluster.topicConfig = TopicConfig.create(Map.of("message.timestamp.type", "LogAppendTime"), Map.of());
         cluster.publishImage();

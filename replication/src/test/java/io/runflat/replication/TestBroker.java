@@ -60,6 +60,7 @@ final class TestBroker {
 
     boolean clientsReverseRetries;
     boolean clientsHaveOtherPartitions;
+    boolean batchesViolateTopicRules;
     List<PartitionId> reportedDamage;
     DirectoryHealth reportedHealth = DirectoryHealth.HEALTHY;
 
@@ -253,6 +254,11 @@ final class TestBroker {
             @Override
             public boolean shouldFailDuringStall(long stallStartMs) {
                 return clientsHaveOtherPartitions;
+            }
+
+            @Override
+            public boolean violatesTopicRules() {
+                return batchesViolateTopicRules;
             }
 
             @Override

@@ -151,6 +151,7 @@ final class ShardAppend {
         private final UnresolvedRefusals.@Nullable Refusal earlierRefusal;
         private final PartitionProduceResponse response;
         private ApiError validationError = ApiError.NONE;
+        private ApiError topicRuleError = ApiError.NONE;
         private @Nullable Partition partition;
         private @Nullable ByteBuf batchCopy;
 
@@ -168,15 +169,16 @@ final class ShardAppend {
         }
 
         void validateBatch(long limitBytes) {
-            validationError = BatchValidator.checkHeader(
-                    range.frame(), range.index(), range.length(), config, operation.getVersion());
-            if (validationError.isFailure()) {
+            validationError =
+                    BatchValidator.checkHeader(range.frame(), range.index(), range.length(), operation.getVersion());
+            topicRuleError = BatchValidator.checkSize(range.length(), config);
+            if (validationError.isFailure() || topicRuleError.isFailure()) {
                 return;
             }
             try {
                 BatchValidator.RecordSummary records =
                         BatchValidator.checkRecords(range.frame(), range.index(), limitBytes);
-                validationError = BatchValidator.checkTopicRules(
+                topicRuleError = BatchValidator.checkTopicRules(
                         records, config, queue.getShard().getLoop().getClock());
                 long byteCount = records.decompressedBytes();
                 decompressedBytes +=
@@ -195,7 +197,9 @@ final class ShardAppend {
                 AppendOrigin earlierOrigin = earlierRefusal.request().createOrigin(refusals);
                 refusals.recordRefusal(partitionId, earlierRefusal.batch(), RefusalHistory.NO_EPOCH, earlierOrigin);
             }
-            if (validationError.isFailure()) {
+            if (violatesTopicRules() && !mayBeStoredRetry()) {
+                failBatch(topicRuleError);
+            } else if (validationError.isFailure()) {
                 if (validationError.is(Errors.CORRUPT_MESSAGE)) {
                     refusals.recordCorruptBatch(partitionId, range.readIdentity(), origin);
                 }
@@ -205,6 +209,16 @@ final class ShardAppend {
             } else {
                 partition.append(range.frame(), range.index(), range.length(), operation.getTimeoutMs(), this);
             }
+        }
+
+        private boolean mayBeStoredRetry() {
+            return !validationError.isFailure()
+                    && (origin.reversesRetries() || range.readIdentity().isIdempotent());
+        }
+
+        @Override
+        public boolean violatesTopicRules() {
+            return topicRuleError.isFailure();
         }
 
         @Override
@@ -220,7 +234,7 @@ final class ShardAppend {
                 committedBytes += range.length();
                 completeBatch();
             } else {
-                failBatch(operation.convertError(error));
+                failBatch(error == PartitionError.TOPIC_RULE_VIOLATED ? topicRuleError : operation.convertError(error));
             }
         }
 
@@ -255,7 +269,8 @@ final class ShardAppend {
 
         @Override
         public boolean haveSameRecords(ByteBuf batch, ByteBuf storedBatch) {
-            return RecordComparison.haveSameRecords(batch, storedBatch);
+            return batch.readableBytes() <= config.maxMessageBytes()
+                    && RecordComparison.haveSameRecords(batch, storedBatch);
         }
 
         private void failBatch(ApiError error) {

@@ -53,6 +53,7 @@ public final class Partitions {
             case STORAGE_ERROR -> Errors.KAFKA_STORAGE_ERROR;
             case INVALID_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
             case OUT_OF_ORDER_SEQUENCE_NUMBER -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+            case TOPIC_RULE_VIOLATED -> Errors.INVALID_RECORD;
             case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
         };
     }

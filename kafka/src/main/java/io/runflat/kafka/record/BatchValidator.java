@@ -25,18 +25,13 @@ public final class BatchValidator {
     private BatchValidator() {}
 
     /** Checks all that needs no decompression. Returns {@link ApiError#NONE} for exactly one well-formed batch. */
-    public static ApiError checkHeader(ByteBuf buffer, int index, int length, TopicConfig config, short version) {
+    public static ApiError checkHeader(ByteBuf buffer, int index, int length, short version) {
         if (length >= MAGIC_END_INDEX && RecordBatches.getMagic(buffer, index) != RecordBatches.MAGIC) {
             return createInvalidRecordError(
                     "batch has magic " + RecordBatches.getMagic(buffer, index) + "; only magic 2 is supported");
         }
         if (length == 0) {
             return createInvalidRecordError("records must contain exactly one batch but are empty");
-        }
-        if (length > config.maxMessageBytes()) {
-            return new ApiError(
-                    Errors.MESSAGE_TOO_LARGE,
-                    "batch size " + length + " exceeds max.message.bytes=" + config.maxMessageBytes());
         }
         if (!RecordBatches.isValid(buffer, index, index + length)) {
             return new ApiError(Errors.CORRUPT_MESSAGE, "batch has an invalid size, last offset delta or checksum");
@@ -92,6 +87,14 @@ public final class BatchValidator {
             }
             return new RecordSummary(reader.getDecompressedBytes(), minTimestamp, maxTimestamp, hasAllKeys);
         }
+    }
+
+    public static ApiError checkSize(int length, TopicConfig config) {
+        return length > config.maxMessageBytes()
+                ? new ApiError(
+                        Errors.MESSAGE_TOO_LARGE,
+                        "batch size " + length + " exceeds max.message.bytes=" + config.maxMessageBytes())
+                : ApiError.NONE;
     }
 
     public static ApiError checkTopicRules(RecordSummary records, TopicConfig config, Clock clock) {

@@ -89,6 +89,10 @@ public final class AdmissionRules {
         if (classification == ProducerHistory.STALE_PRODUCER_EPOCH) {
             return new Reject(PartitionError.INVALID_PRODUCER_EPOCH);
         }
+        if (batch.callback.violatesTopicRules()) {
+            Decision decision = searchUnknownProducer(batch, leader, earlier);
+            return decision instanceof Append ? new Reject(PartitionError.TOPIC_RULE_VIOLATED) : decision;
+        }
         if (!leader.hasEnoughReplicas()) {
             // A leader that may have been replaced sends the client to refresh its metadata.
             return leader.isConfirmed() ? new Reject(PartitionError.NOT_ENOUGH_REPLICAS) : NOT_LEADER;
@@ -96,9 +100,14 @@ public final class AdmissionRules {
         Decision gapDecision =
                 classification == ProducerHistory.NEXT_IN_SEQUENCE ? null : checkGap(batch, classification, leader);
         Decision decision = gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
-        return decision instanceof Append && isFromUnknownProducer(batch)
+        return decision instanceof Append ? searchUnknownProducer(batch, leader, earlier) : decision;
+    }
+
+    /** Returns {@link Append} unless the batch may be the retry of an expired producer. */
+    private Decision searchUnknownProducer(IncomingBatch batch, Leader leader, WaitingBatches earlier) {
+        return isFromUnknownProducer(batch)
                 ? retryRules.decideUnknownProducer(batch, leader, earlier, canWait(batch, LONG_WAIT_MS))
-                : decision;
+                : new Append(leader);
     }
 
     private boolean isFromUnknownProducer(IncomingBatch batch) {
@@ -107,7 +116,9 @@ public final class AdmissionRules {
 
     /** Returns null unless the batch is an awaited retry, or is a forwarded batch that must not be appended. */
     private @Nullable Decision checkForwarding(IncomingBatch batch, Leader leader) {
+        int skippedCount = 0;
         if (batch.callback instanceof ForwardedAppend forwarded) {
+            skippedCount = forwarded.getIdenticalCount();
             if (forwarded.isOutdated(leader.getEpoch(), replica.getShard().getAclVersion())
                     || races.mayFollowRetry(batch)
                     || !replica.getAwaitedRetries().hasCapacity()) {
@@ -127,8 +138,8 @@ public final class AdmissionRules {
         } else if (!batch.isForwardable()) {
             return null;
         }
-        AwaitedRetry original =
-                replica.getAwaitedRetries().findOriginal(batch.identity.checksum(), batch.source, batch.index);
+        AwaitedRetry original = replica.getAwaitedRetries()
+                .findOriginal(batch.identity.checksum(), batch.source, batch.index, skippedCount);
         if (original == null) {
             return null;
         }
@@ -223,6 +234,7 @@ public final class AdmissionRules {
     }
 
     private boolean canWait(IncomingBatch batch, long limitMs) {
-        return replica.getShard().getTimeMs() - batch.arrivalTimeMs < Math.min(limitMs, batch.timeoutMs);
+        return !replica.getShard().areReadsStopped()
+                && replica.getShard().getTimeMs() - batch.arrivalTimeMs < Math.min(limitMs, batch.timeoutMs);
     }
 }

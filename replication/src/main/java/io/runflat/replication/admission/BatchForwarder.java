@@ -50,11 +50,18 @@ public final class BatchForwarder {
 
     private record Target(int brokerId, long brokerEpoch, int shardIndex) {}
 
-    private record OpenRequest(IncomingBatch batch, int leaderEpoch, long sendTimeMs, ScheduledTask timeout) {}
+    private record OpenRequest(
+            IncomingBatch batch, int leaderEpoch, int identicalCount, long sendTimeMs, ScheduledTask timeout) {}
+
+    private record ContentKey(@Nullable RefusalHistory connection, PartitionId partitionId, int checksum) {
+        ContentKey(IncomingBatch batch) {
+            this(batch.getConnection(), batch.partitionId, batch.identity.checksum());
+        }
+    }
 
     private final ShardContext shard;
     private final Transport transport;
-    private final Map<Target, Client> clients = new HashMap<>();
+    private final Map<Target, Client> clients = new LinkedHashMap<>();
 
     public BatchForwarder(ShardContext shard, Transport transport) {
         this.shard = shard;
@@ -78,8 +85,18 @@ public final class BatchForwarder {
         clients.computeIfAbsent(target, _ -> new Client(target, leader)).addBatch(batch, info.leaderEpoch());
     }
 
+    /** Refuses the open batches, once the broker stops. */
+    public void closeConnections() {
+        List.copyOf(clients.values()).forEach(Client::close);
+    }
+
     private boolean canForward(IncomingBatch batch) {
-        return batch.isForwardable() && batch.origin != null && isAwaited(batch.origin) && !batch.overtakesRetry();
+        return !shard.areReadsStopped()
+                && !batch.callback.violatesTopicRules()
+                && batch.isForwardable()
+                && batch.origin != null
+                && isAwaited(batch.origin)
+                && !batch.overtakesRetry();
     }
 
     /** A request that is read soon after a pause, or after reading was suspended, may have any age. */
@@ -108,6 +125,7 @@ public final class BatchForwarder {
         /** The IDs ascend, and those from {@link #nextUnsentId} are not sent yet. */
         private final Map<Long, OpenRequest> openRequests = new LinkedHashMap<>();
 
+        private final Map<ContentKey, Integer> openCounts = new HashMap<>();
         private long nextRequestId;
         private long nextUnsentId;
         private boolean connected;
@@ -128,7 +146,8 @@ public final class BatchForwarder {
             batch.copyBytes();
             long sendTimeMs = Objects.requireNonNull(batch.origin).arrivalTimeMs() + CLOSE_WAIT_MS;
             ScheduledTask timeout = shard.getLoop().scheduleMs(TIMEOUT_MS, this::close);
-            openRequests.put(nextRequestId++, new OpenRequest(batch, leaderEpoch, sendTimeMs, timeout));
+            int identicalCount = openCounts.merge(new ContentKey(batch), 1, Integer::sum) - 1;
+            openRequests.put(nextRequestId++, new OpenRequest(batch, leaderEpoch, identicalCount, sendTimeMs, timeout));
             // The extra millisecond covers the rounding of the clock.
             shard.getLoop().scheduleMs(Math.max(0, sendTimeMs + 1 - getNowMs()), this::sendDueBatches);
             probeIfNeeded();
@@ -165,19 +184,21 @@ public final class BatchForwarder {
                     && request.sendTimeMs <= getNowMs()) {
                 long requestId = nextUnsentId++;
                 if (canForward(request.batch)) {
-                    sendBatch(requestId, request.batch, request.leaderEpoch);
+                    sendBatch(requestId, request);
                 } else {
                     completeRequest(requestId, false);
                 }
             }
         }
 
-        private void sendBatch(long requestId, IncomingBatch batch, int leaderEpoch) {
+        private void sendBatch(long requestId, OpenRequest request) {
+            IncomingBatch batch = request.batch;
             CodeProbes.recordHit("replication.batch_forwarded");
             ByteBuf message = allocateMessage(Conditions.SIZE + Request.SIZE + batch.length, false);
             if (hasConditions()) {
                 long metadataVersion = Objects.requireNonNull(batch.origin).metadataVersion();
-                new Conditions(leaderTimeMs, leaderEpoch, metadataVersion).writeTo(message);
+                new Conditions(leaderTimeMs, request.leaderEpoch, metadataVersion, request.identicalCount)
+                        .writeTo(message);
             }
             new Request(requestId, batch.partitionId, batch.identity.checksum(), batch.wasAppended)
                     .writeTo(message)
@@ -216,6 +237,7 @@ public final class BatchForwarder {
                 return;
             }
             request.timeout.cancel();
+            openCounts.computeIfPresent(new ContentKey(request.batch), (_, count) -> count > 1 ? count - 1 : null);
             if (accepted) {
                 // This refusal is not recorded, since later batches cannot overtake a stored one.
                 request.batch.callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);

@@ -50,6 +50,10 @@ final class ForwardedAppend implements AppendCallback {
                         || conditions.metadataVersion() < aclVersion);
     }
 
+    int getIdenticalCount() {
+        return conditions == null ? 0 : conditions.identicalCount();
+    }
+
     @Override
     public AppendOrigin getOrigin() {
         return new AppendOrigin(

@@ -107,7 +107,9 @@ final class IncomingBatch implements AppendCallback {
     }
 
     void rejectBatch(PartitionError error, int leaderEpoch) {
-        if (origin != null && error != PartitionError.INVALID_PRODUCER_EPOCH) {
+        if (origin != null
+                && error != PartitionError.INVALID_PRODUCER_EPOCH
+                && error != PartitionError.TOPIC_RULE_VIOLATED) {
             origin.refusals().recordRefusal(partitionId, identity, leaderEpoch, origin);
         }
         callback.onAppendComplete(error, -1);

@@ -38,21 +38,26 @@ public final class ForwardingMessages {
     }
 
     /**
-     * Precedes a request since version 3. The leader refuses a batch for which any of these is outdated.
+     * Precedes a request since version 3. The leader refuses a batch for which the time, the epoch or the version is outdated.
      *
      * @param leaderTimeMs from the answer to a recent probe
      * @param metadataVersion the ACLs that allowed the batch are at least as new as this version
+     * @param identicalCount how many unanswered batches of the same client connection have the same checksum; this one is no retry
+     *     of those
      */
-    public record Conditions(long leaderTimeMs, int leaderEpoch, long metadataVersion) {
-        public static final int SIZE = 2 * Long.BYTES + Integer.BYTES;
+    public record Conditions(long leaderTimeMs, int leaderEpoch, long metadataVersion, int identicalCount) {
+        public static final int SIZE = 2 * Long.BYTES + 2 * Integer.BYTES;
 
         public static Conditions readFrom(ByteBuf message) {
             Fields.requireBytes(message, SIZE);
-            return new Conditions(message.readLong(), message.readInt(), message.readLong());
+            return new Conditions(message.readLong(), message.readInt(), message.readLong(), message.readInt());
         }
 
         public void writeTo(ByteBuf message) {
-            message.writeLong(leaderTimeMs).writeInt(leaderEpoch).writeLong(metadataVersion);
+            message.writeLong(leaderTimeMs)
+                    .writeInt(leaderEpoch)
+                    .writeLong(metadataVersion)
+                    .writeInt(identicalCount);
         }
     }
 

@@ -127,6 +127,10 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.notifyListeners();
     }
 
+    void decideWaitingBatches() {
+        admission.decideWaitingBatches();
+    }
+
     private void applyConfig() {
         TopicConfig config = state.getTopic().config();
         CleanupPolicy policy = config.getCleanupPolicy();

@@ -118,7 +118,11 @@ final class ReplicaShard implements Shard {
     /** Thread-safe. */
     void stopReads() {
         context.stopReads();
-        getLoop().execute(() -> List.copyOf(repairServices).forEach(RangeService::close));
+        getLoop().execute(() -> {
+            List.copyOf(repairServices).forEach(RangeService::close);
+            forwarder.closeConnections();
+            List.copyOf(replicas.values()).forEach(Replica::decideWaitingBatches);
+        });
     }
 
     /** Thread-safe. */

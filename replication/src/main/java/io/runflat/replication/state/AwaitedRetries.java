@@ -67,13 +67,17 @@ public final class AwaitedRetries {
         }
     }
 
-    /** Returns the entry with the content of the batch at {@code index}. The checksum only saves computing the digest. */
-    public @Nullable AwaitedRetry findOriginal(int clientChecksum, ByteBuf source, int index) {
+    /**
+     * Returns an entry with the content of the batch at {@code index}, after {@code skippedCount} such entries. The checksum only
+     * saves computing the digest.
+     */
+    public @Nullable AwaitedRetry findOriginal(int clientChecksum, ByteBuf source, int index, int skippedCount) {
+        int matchCount = 0;
         ByteBuffer digest = null;
         for (AwaitedRetry entry : entries.values()) {
             if (entry.clientChecksum() == clientChecksum) {
                 digest = digest != null ? digest : AwaitedRetry.computeDigest(source, index);
-                if (entry.digest().equals(digest)) {
+                if (entry.digest().equals(digest) && matchCount++ == skippedCount) {
                     return entry;
                 }
             }
