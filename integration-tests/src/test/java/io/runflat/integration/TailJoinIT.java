@@ -44,7 +44,9 @@ class TailJoinIT {
 
     @BeforeEach
     void wipeBrokerWithThrottledBackfill() throws Exception {
+        // By default, no leader is elected while the only complete broker is down.
         cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 1)
+                .setProperty(node -> !node.isBroker(), "recovery.election.wait.ms", "10000")
                 .setProperty(Node::isBroker, "storage.memory.bytes", Integer.toString(16 << 20)));
         admin = new JavaClients(cluster.getBootstrapServers()).createAdmin();
         commands = new OperatorCommands(directory, cluster);

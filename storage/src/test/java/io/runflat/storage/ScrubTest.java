@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No test reads the log before the scrub has found its damage. */
 final class ScrubTest {
@@ -99,6 +101,15 @@ final class ScrubTest {
         assertThat(missing.endOffset()).isGreaterThan(firstSegment.endOffset());
         assertThat(getDamage().findCorruptRange(0)).isEqualTo(firstSegment);
         assertThat(getDamage().findLostRange(0)).isEqualTo(firstSegment);
+    }
+
+    /** A broker of the reference fleet stores 19 TB for three days. */
+    @Test
+    @ExpectedToFail("latent-corruption: a scrub pass at the default rate takes longer than the retention")
+    void defaultRateVerifiesAFullDirectoryWithinTheRetention() {
+        Duration passTime = Duration.ofSeconds(19_000_000_000_000L / StorageConfig.Scrub.DEFAULT.bytesPerSecond());
+
+        assertThat(passTime).isLessThan(Duration.ofDays(3));
     }
 
     @Test

@@ -1,0 +1,87 @@
+package io.runflat.integration;
+
+import static io.runflat.common.file.FileSystem.BLOCK_SIZE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import io.runflat.local.LocalFiles;
+import io.runflat.local.Waits;
+import io.runflat.local.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Under the default settings, a partition waits for the broker that has the only good copy of a record. */
+@Timeout(300)
+class RecoveryWaitIT {
+    private static final String TOPIC_NAME = "events";
+    private static final String LAST_VALUE = "acknowledged-by-two-disks";
+    /** Longer than the timeout of releases 0.1.0 and 0.2.0. */
+    private static final Duration OBSERVATION_TIME = Duration.ofSeconds(12);
+
+    @Test
+    void corruptLastWalFrameLosesNoRecordWhileTheOtherCopyIsDown(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 1))) {
+            JavaClients clients = new JavaClients(cluster.getBootstrapServers());
+            OperatorCommands commands = new OperatorCommands(directory, cluster);
+            int controllerId = cluster.getControllerIds().getFirst();
+            CheckedTopic topic = new CheckedTopic(cluster, TOPIC_NAME);
+            topic.waitUntilFullyReplicated();
+            cluster.stopNode(3);
+            clients.produceValues(TOPIC_NAME, List.of("first"), Map.of());
+            // No witness covers the last write.
+            cluster.killNode(controllerId);
+            clients.produceValues(TOPIC_NAME, List.of(LAST_VALUE), Map.of("enable.idempotence", false));
+            cluster.killNodes(List.of(1, 2));
+            corruptLastFrame(cluster.getNode(2).getDataDirectory().resolve("wal"));
+
+            cluster.startNodes(List.of(controllerId, 2, 3));
+            Thread.sleep(OBSERVATION_TIME);
+
+            JsonObject status = commands.runCommand(4, "cluster", "status");
+            assertThat(status.getAsJsonArray("offlinePartitions"))
+                    .anyMatch(partition -> partition
+                            .getAsJsonObject()
+                            .get("awaitedBrokers")
+                            .toString()
+                            .equals("[1]"));
+            assertThat(Waits.waitUntil(
+                            JavaClients.TIMEOUT,
+                            () -> cluster.readLog(controllerId)
+                                    .contains("events-0 has no leader and waits for brokers [1]")))
+                    .isTrue();
+            assertThat(cluster.readLog(2)).doesNotContain("gets a new ID");
+
+            cluster.startNode(1);
+            topic.waitUntilFullyReplicated();
+            assertThat(clients.consumeValues(TOPIC_NAME, "reader", 2)).containsExactly("first", LAST_VALUE);
+            TestCluster.assertNoNodeHasCrashed(cluster);
+        }
+    }
+
+    /** Also erases the later, empty frames, as if the outage had come before them. */
+    private static void corruptLastFrame(Path walDirectory) throws IOException {
+        int corruptedCount = 0;
+        for (Path file : LocalFiles.listTree(walDirectory)) {
+            byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+            int position = new String(content, ISO_8859_1).indexOf(LAST_VALUE);
+            if (position >= 0) {
+                content[position] ^= 1;
+                Arrays.fill(content, (position / BLOCK_SIZE + 1) * BLOCK_SIZE, content.length, (byte) 0);
+                Files.write(file, content);
+                corruptedCount++;
+            }
+        }
+        assertThat(corruptedCount).isOne();
+    }
+}
