@@ -24,6 +24,8 @@ class RecoveryElectionTest {
     /** Long enough to show that no timeout ends a recovery election. */
     static final long OBSERVATION_MS = 60_000;
 
+    private static final long TIMEOUT_MS = 10_000;
+
     private final TestCluster cluster = new TestCluster(3);
     private final PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
 
@@ -129,6 +131,52 @@ class RecoveryElectionTest {
         assertThat(preview.outcome().message())
                 .contains("may exist only on the unavailable brokers [3]", "lacks offsets 0 to 1, offsets 3 to 4");
         assertThat(preview.replicas().get(1).missingRanges()).isEqualTo(missingRanges);
+    }
+
+    @Test
+    void startsConfiguredTimeoutWithEnoughIntactAnswers() {
+        configureTimeout();
+        restartAllBrokers();
+        cluster.reportPosition(partitionId, 1, 0, 5);
+        cluster.scheduler.runForMs(2 * TIMEOUT_MS);
+        cluster.reportPosition(partitionId, 2, 0, 6);
+        cluster.scheduler.runForMs(TIMEOUT_MS - 200);
+        assertThat(getPartition().recovering()).isTrue();
+        cluster.waitUntil(() -> getPartition().leader() == 2, 400);
+    }
+
+    @Test
+    void brokerRestartDoesNotRestartConfiguredTimeout() {
+        configureTimeout();
+        answerWithoutThirdBroker();
+        cluster.scheduler.runForMs(TIMEOUT_MS - 2_000);
+        cluster.restartBroker(2);
+        cluster.scheduler.runForMs(100);
+        cluster.reportPosition(partitionId, 2, 0, 6);
+        cluster.waitUntil(() -> getPartition().leader() == 2, 2_200);
+    }
+
+    @Test
+    void controllerChangeDoesNotRestartConfiguredTimeout() {
+        configureTimeout();
+        answerWithoutThirdBroker();
+        cluster.scheduler.runForMs(TIMEOUT_MS - 2_000);
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        cluster.scheduler.runForMs(500);
+        List.of(1, 2).forEach(brokerId -> sendAnswer(brokerId, List.of(), false, TIMEOUT_MS - 1_500));
+        assertThat(getPartition().recovering()).isTrue();
+        cluster.waitUntil(() -> !getPartition().recovering(), 1_700);
+    }
+
+    @Test
+    void configuredTimeoutDoesNotCountReplicaThatDiscardedAFrame() {
+        configureTimeout();
+        answerWithoutThirdBroker();
+        sendAnswer(2, List.of(), true, 0);
+        cluster.restartBroker(2);
+        cluster.reportPosition(partitionId, 2, 0, 6);
+        cluster.scheduler.runForMs(2 * TIMEOUT_MS);
+        assertThat(getPartition().recovering()).isTrue();
     }
 
     @Test
@@ -262,6 +310,12 @@ class RecoveryElectionTest {
         List.of(1, 2, 3).forEach(brokerId -> cluster.reportPosition(partitionId, brokerId, 2, 60));
 
         assertThat(getPartition().leader()).isEqualTo(1);
+    }
+
+    private void configureTimeout() {
+        cluster.recoveryWaitMs = TIMEOUT_MS;
+        cluster.restartControllers(cluster.log, TestCluster.CLUSTER_ID);
+        cluster.scheduler.runForMs(1_000);
     }
 
     private void supersedeThirdBroker() {

@@ -57,6 +57,7 @@ final class TestCluster {
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
     Long brokerHeapBytes;
+    long recoveryWaitMs = ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
     long acceptedLossVersion;
     Map<String, String> brokerTopicDefaults;
     TestLog log = new TestLog(scheduler);
@@ -110,7 +111,7 @@ final class TestCluster {
                                     clusterId,
                                     configuredVoters,
                                     ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
-                                    ControllerConfig.DEFAULT_RECOVERY_WAIT_MS,
+                                    recoveryWaitMs,
                                     ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
                                     /* autoLeaderRebalance= */ true,
                                     substituteConfig)
