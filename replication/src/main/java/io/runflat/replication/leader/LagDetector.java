@@ -31,6 +31,7 @@ final class LagDetector {
     private long probeTimeMs;
     private long readmissionTimeMs;
     private int catchUpCountSinceRemoval;
+    private boolean awaitingReadmission;
 
     LagDetector(long nowMs) {
         probeTimeMs = nowMs;
@@ -60,6 +61,7 @@ final class LagDetector {
     /** Starts measuring anew, when the follower becomes required. */
     void resetProbe(long nowMs) {
         status = Status.IN_SYNC;
+        awaitingReadmission = false;
         probeOffset = 0;
         probeTimeMs = nowMs;
     }
@@ -68,14 +70,15 @@ final class LagDetector {
         backoff.recordFailure(nowMs);
         delayReadmission(nowMs);
         catchUpCountSinceRemoval = 0;
+        awaitingReadmission = true;
     }
 
     /**
      * Called when the follower falls behind the live stream. If that recurs before its readmission, it cannot keep up, and a
-     * skip must not get it admitted: the delay starts again.
+     * skip must not get it admitted: the delay starts again, even if it has already ended.
      */
     void recordCatchUp(long nowMs) {
-        if (!isReadmissionDue(nowMs) && ++catchUpCountSinceRemoval > 1) {
+        if (awaitingReadmission && ++catchUpCountSinceRemoval > 1) {
             delayReadmission(nowMs);
         }
     }

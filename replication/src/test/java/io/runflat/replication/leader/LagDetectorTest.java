@@ -24,6 +24,26 @@ class LagDetectorTest {
     }
 
     @Test
+    void followerThatFallsBehindLessOftenThanOncePerDelayIsNotDueAfterASkip() {
+        lag.recordCatchUp(100);
+        for (long nowMs = 3_000; nowMs <= 60_000; nowMs += 3_000) {
+            lag.recordCatchUp(nowMs);
+            assertThat(lag.isReadmissionDue(nowMs + 1_999)).isFalse();
+        }
+
+        assertThat(lag.isReadmissionDue(62_000)).isTrue();
+    }
+
+    @Test
+    void catchUpsAfterTheReadmissionDelayNothing() {
+        lag.resetProbe(2_000);
+        lag.recordCatchUp(3_000);
+        lag.recordCatchUp(4_000);
+
+        assertThat(lag.isReadmissionDue(4_000)).isTrue();
+    }
+
+    @Test
     void followerThatKeepsFallingBehindMustFollowForTheWholeDelay() {
         for (long nowMs = 0; nowMs <= 60_000; nowMs += 1_500) {
             assertThat(lag.isReadmissionDue(nowMs)).isFalse();
