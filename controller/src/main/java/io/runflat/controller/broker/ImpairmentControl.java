@@ -164,7 +164,7 @@ final class ImpairmentControl {
     private void demoteBroker(int brokerId, Impairment impairment, String reason) {
         LOG.warn("Broker {} is demoted for {}: {}", brokerId, impairment, reason);
         BrokerInfo broker = state.getBroker(brokerId);
-        getHistory(broker).recordDemotion();
+        getHistory(broker).recordDemotion(broker.impairment());
         writer.writeImpairment(broker, impairment);
     }
 

@@ -2,6 +2,7 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.RelapseBackoff;
 import io.runflat.metadata.Impairment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timers of one broker's impairment. A slow broker can look healthy only because its load was taken away, so its
@@ -19,6 +20,9 @@ final class ImpairmentHistory {
     private long healthyMs;
     private long lostPeersMs;
 
+    /** Whether the current demotion began for slowness. A saturated link also makes peers unreachable. */
+    private boolean wasSlow;
+
     void advanceTime(long elapsedMs, boolean isRecovering, boolean hasLostPeers) {
         timeMs += elapsedMs;
         healthyMs = isRecovering ? healthyMs + elapsedMs : 0;
@@ -31,8 +35,9 @@ final class ImpairmentHistory {
     }
 
     boolean hasRecovered(Impairment impairment) {
-        long periodMs =
-                impairment == Impairment.UNREACHABLE_PEERS ? UNREACHABLE_HEALTHY_PERIOD_MS : SLOW_HEALTHY_PERIOD_MS;
+        long periodMs = impairment == Impairment.UNREACHABLE_PEERS && !wasSlow
+                ? UNREACHABLE_HEALTHY_PERIOD_MS
+                : SLOW_HEALTHY_PERIOD_MS;
         return healthyMs >= backoff.scalePeriodMs(periodMs);
     }
 
@@ -40,8 +45,12 @@ final class ImpairmentHistory {
         return healthyMs >= backoff.scalePeriodMs(EARLY_HEALTHY_PERIOD_MS);
     }
 
-    void recordDemotion() {
-        backoff.recordFailure(timeMs);
+    /** {@code previous} is the broker's impairment until now. A change of the cause is no relapse. */
+    void recordDemotion(@Nullable Impairment previous) {
+        wasSlow = previous != null;
+        if (previous == null) {
+            backoff.recordFailure(timeMs);
+        }
     }
 
     void recordRecovery() {
