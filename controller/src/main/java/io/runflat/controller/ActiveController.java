@@ -1,6 +1,7 @@
 package io.runflat.controller;
 
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.admin.BrokerConfigControl;
 import io.runflat.controller.admin.SecurityControl;
@@ -47,6 +48,7 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -153,10 +155,16 @@ final class ActiveController {
         responses.sendReadyResponses();
     }
 
-    void handleHeartbeat(Heartbeat.BrokerStatus status) {
-        brokers.handleHeartbeat(status);
+    List<PartitionId> findStalledPartitions() {
+        return brokers.findStalledPartitions();
+    }
+
+    /** See {@link BrokerControl#handleHeartbeat}. */
+    boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion) {
+        boolean isSessionRenewed = brokers.handleHeartbeat(status, knownVersion);
         tombstones.releaseAppliedNames();
         responses.sendReadyResponses();
+        return isSessionRenewed;
     }
 
     void handleDisconnect(int brokerId) {
@@ -338,6 +346,7 @@ final class ActiveController {
                 config.voters(),
                 brokers.describeSessions(),
                 config.placementWidth(),
-                writer.getMatchIndexes());
+                writer.getMatchIndexes(),
+                findStalledPartitions());
     }
 }

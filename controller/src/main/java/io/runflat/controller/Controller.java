@@ -2,6 +2,7 @@ package io.runflat.controller;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.log.MetadataLog.Position;
@@ -19,6 +20,7 @@ import io.runflat.controller.service.Responder;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -99,6 +101,11 @@ public final class Controller {
         return committed.createImage();
     }
 
+    /** Returns the partitions that cannot commit although the metadata allows it. Call on the controller's loop. */
+    public List<PartitionId> findStalledPartitions() {
+        return active == null ? List.of() : active.findStalledPartitions();
+    }
+
     private void closeNow() {
         if (!closed) {
             closed = true;
@@ -128,8 +135,9 @@ public final class Controller {
         }
         HistoryRefusal refusal = findHistoryRefusal(heartbeat);
         if (refusal == null && active != null && heartbeat.broker() != null) {
-            active.handleHeartbeat(heartbeat.broker());
-            return grantLease(heartbeat);
+            return active.handleHeartbeat(heartbeat.broker(), heartbeat.knownVersion())
+                    ? grantLease(heartbeat)
+                    : status;
         }
         return status.addHistoryRefusal(refusal);
     }

@@ -11,12 +11,15 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.metadata.Impairment;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slow and unreachable brokers, from the peers' probes to the controller's decision. */
 class ImpairmentTest {
@@ -133,6 +136,60 @@ class ImpairmentTest {
 
         cluster.network.unblockAllLinks();
         cluster.waitUntil(() -> getImpairments().isEmpty(), 6_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void demotesLeaderWhoseLinksDropLargeMessages(boolean blocksOutbound, boolean blocksInbound) {
+        startCluster(3);
+        for (int peerId = 2; peerId <= 3; peerId++) {
+            if (blocksOutbound) {
+                cluster.network.blockLargeMessages(getEndpoint(1), getEndpoint(peerId), 8_500);
+            }
+            if (blocksInbound) {
+                cluster.network.blockLargeMessages(getEndpoint(peerId), getEndpoint(1), 8_500);
+            }
+        }
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, 3_000);
+        assertImpairmentsStay(30_000);
+        assertThat(getImpairments()).isEqualTo(Map.of(1, UNREACHABLE_PEERS));
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 6_000);
+    }
+
+    @Test
+    void slowBrokerThatAlsoLosesItsPeersKeepsTheLongerHealthyPeriod() {
+        startCluster(3);
+        slowDown(1, 40, 0);
+        cluster.waitUntil(() -> getImpairments().equals(Map.of(1, SLOW_NETWORK)), DETECTION_MS);
+        cluster.network.blockLink(getEndpoint(1), getEndpoint(2));
+        cluster.network.blockLink(getEndpoint(1), getEndpoint(3));
+        cluster.waitUntil(() -> getImpairments().equals(Map.of(1, UNREACHABLE_PEERS)), DETECTION_MS);
+
+        cluster.network.clearSlowdowns();
+        cluster.network.unblockAllLinks();
+        assertImpairmentsStay(20_000);
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 7_000);
+    }
+
+    /** An unpaced producer fills the replication window of whichever broker leads its partition. */
+    @Test
+    @ExpectedToFail(value = "saturated-brokers-demoted-in-turn", withExceptions = AssertionError.class)
+    void delayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
+        startCluster(3);
+        Set<Integer> demotedIds = new TreeSet<>();
+        for (long elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 50) {
+            var monitor = cluster.getBroker(cluster.getPartition(partitionId).leader())
+                    .lifecycle
+                    .getPeerMonitor();
+            for (int followerId = 1; followerId <= 3; followerId++) {
+                monitor.addReplicationDelay(followerId, TimeUnit.MILLISECONDS.toNanos(60));
+            }
+            cluster.scheduler.runForMs(50);
+            demotedIds.addAll(getImpairments().keySet());
+        }
+        assertThat(demotedIds).hasSizeLessThan(2);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,21 @@ class StalledPartitionTest {
             cluster.waitForResult(result);
         }
         assertThat(result.error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void degradedDirectoryWithoutAppendsAdvancesItsSequenceOnceItsWalResumes() {
+        leader.setDiskStalled(true);
+        leader.append(7);
+        cluster.waitUntil(() -> leader.directory.getHealth() == DirectoryHealth.DEGRADED);
+        leader.setDiskStalled(false);
+        cluster.scheduler.runForMs(200);
+        assertThat(leader.directory.getHealth()).isEqualTo(DirectoryHealth.DEGRADED);
+        while (leader.directory.getHealth() == DirectoryHealth.DEGRADED) {
+            long sequence = leader.directory.getDurableSequence();
+            cluster.scheduler.runForMs(300);
+            assertThat(leader.directory.getDurableSequence()).isGreaterThan(sequence);
+        }
     }
 
     private void setDisksStalled(boolean stalled) {

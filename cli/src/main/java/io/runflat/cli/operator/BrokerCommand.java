@@ -67,7 +67,7 @@ public final class BrokerCommand {
         int runCommand() throws IOException, InterruptedException {
             try (ClusterConnection cluster = connection.openConnection()) {
                 Result result = waitOption.waitForResult(
-                        () -> checkRestart(cluster.readState().image()),
+                        () -> checkRestart(cluster.readState()),
                         Result::safe,
                         Result::describeSafety,
                         this::printProgress);
@@ -79,12 +79,14 @@ public final class BrokerCommand {
             }
         }
 
-        private Result checkRestart(ClusterImage image) {
+        private Result checkRestart(ClusterState state) {
+            ClusterImage image = state.image();
             ClusterConnection.requireBroker(image, brokerId);
-            List<NamedPartition.Summary> blocking = NamedPartition.listPartitions(image).stream()
-                    .filter(partition -> partition.dependsOnBroker(image, brokerId))
-                    .map(partition -> partition.createSummary(image))
-                    .toList();
+            List<NamedPartition.Summary> blocking =
+                    NamedPartition.listPartitions(image, state.getStalledPartitions()).stream()
+                            .filter(partition -> partition.dependsOnBroker(image, brokerId))
+                            .map(partition -> partition.createSummary(image))
+                            .toList();
             return new Result(brokerId, blocking.isEmpty(), blocking);
         }
     }

@@ -2,6 +2,7 @@ package io.runflat.cli.operator;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ClusterObserver;
 import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +39,11 @@ final class ClusterConnection implements AutoCloseable {
     private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(2);
 
     /** {@code image} includes every change that was committed when the controller answered. */
-    record ClusterState(ClusterImage image, DescribeQuorumRequest.Response quorum) {}
+    record ClusterState(ClusterImage image, DescribeQuorumRequest.Response quorum) {
+        Set<PartitionId> getStalledPartitions() {
+            return Set.copyOf(Objects.requireNonNullElse(quorum.stalledPartitions(), List.of()));
+        }
+    }
 
     /** {@code state} is active, standby, catching-up, outdated or unreachable. */
     record Controller(

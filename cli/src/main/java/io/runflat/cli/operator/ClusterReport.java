@@ -6,6 +6,7 @@ import static io.runflat.cli.operator.OperatorCommand.printTable;
 import io.runflat.cli.operator.ClusterConnection.Controller;
 import io.runflat.cli.operator.NamedPartition.Summary;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +84,12 @@ record ClusterReport(
     }
 
     static ClusterReport createReport(
-            String clusterId, ClusterImage image, List<Controller> controllers, Map<Integer, BrokerStatus> statuses) {
-        List<NamedPartition> partitions = NamedPartition.listPartitions(image);
+            String clusterId,
+            ClusterImage image,
+            List<Controller> controllers,
+            Map<Integer, BrokerStatus> statuses,
+            Set<PartitionId> stalledIds) {
+        List<NamedPartition> partitions = NamedPartition.listPartitions(image, stalledIds);
         List<Broker> brokers = image.brokers().values().stream()
                 .map(broker -> describeBroker(image, broker, statuses.get(broker.id()), partitions))
                 .toList();

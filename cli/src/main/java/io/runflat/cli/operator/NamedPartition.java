@@ -8,11 +8,16 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.Substitute;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A partition with the name of its topic. */
-record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
+/** A partition with the name of its topic. It is {@code stalled} if it cannot commit although its ISR allows it. */
+record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean stalled) {
+    NamedPartition(String topic, PartitionId id, PartitionInfo info) {
+        this(topic, id, info, false);
+    }
+
     /** The form in which commands print a partition. */
     record Summary(
             String topic,
@@ -25,10 +30,11 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
             List<Integer> damagedReplicas,
             List<Integer> incompleteReplicas,
             List<Substitute> substitutes,
-            List<Integer> awaitedBrokers) {
+            List<Integer> awaitedBrokers,
+            boolean stalled) {
         @Override
         public String toString() {
-            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s%s"
+            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s%s%s"
                     .formatted(
                             topic,
                             partition,
@@ -36,6 +42,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                             replicas,
                             isr,
                             minInsyncReplicas,
+                            stalled ? ", cannot commit" : "",
                             targetReplicas.isEmpty() ? "" : ", moving to " + targetReplicas,
                             damagedReplicas.isEmpty() ? "" : ", damaged on " + damagedReplicas,
                             incompleteReplicas.isEmpty() ? "" : ", incomplete on " + incompleteReplicas,
@@ -65,6 +72,14 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                 .toList();
     }
 
+    /** Like {@link #listPartitions(ClusterImage)}, and marks the partitions of {@code stalledIds}. */
+    static List<NamedPartition> listPartitions(ClusterImage image, Set<PartitionId> stalledIds) {
+        return listPartitions(image).stream()
+                .map(partition -> new NamedPartition(
+                        partition.topic, partition.id, partition.info, stalledIds.contains(partition.id)))
+                .toList();
+    }
+
     boolean isOffline() {
         return info.leader() == PartitionInfo.NO_BROKER;
     }
@@ -86,12 +101,12 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
     }
 
     boolean isBelowMinIsr(ClusterImage image) {
-        return getWritableIsr(image).size() < info.minInsyncReplicas();
+        return stalled || getWritableIsr(image).size() < info.minInsyncReplicas();
     }
 
     /** Returns whether stopping {@code brokerId} would stop the writes, delay the recovery election, or leave too few good copies. */
     boolean dependsOnBroker(ClusterImage image, int brokerId) {
-        if (isOffline()) {
+        if (isOffline() || stalled) {
             return info.replicas().contains(brokerId);
         }
         List<Integer> damagedReplicas = getDamagedReplicas(image);
@@ -119,7 +134,8 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info) {
                 info.incompleteReplicas(),
                 info.substitutes(),
                 AwaitedReplicas.findAwaitedBrokers(
-                        info, brokerId -> image.brokers().get(brokerId)));
+                        info, brokerId -> image.brokers().get(brokerId)),
+                stalled);
     }
 
     /** The replicas that cannot read some committed records. They may be in the ISR. */

@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
             "1:No controller is active, or a node of a local cluster is not serving",
             OperatorCommand.USAGE_DESCRIPTION,
             "3:Degraded: a node, a directory or a replica is not working",
-            "4:Unavailable: a partition is offline or below min.insync.replicas, or no broker is serving"
+            "4:Unavailable: a partition is offline, is below min.insync.replicas or cannot commit, or no broker is serving"
         })
 final class StatusCommand extends OperatorCommand {
     @Mixin
@@ -75,7 +75,8 @@ final class StatusCommand extends OperatorCommand {
                                 cluster.getClusterId(),
                                 state.image(),
                                 cluster.readControllers(state),
-                                cluster.readBrokerStatuses(state.image()));
+                                cluster.readBrokerStatuses(state.image()),
+                                state.getStalledPartitions());
                     },
                     report -> report.health() == ClusterReport.Health.HEALTHY,
                     ClusterReport::describeHealth,

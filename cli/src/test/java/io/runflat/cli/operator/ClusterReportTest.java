@@ -19,6 +19,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -67,11 +68,37 @@ class ClusterReportTest {
                 new TreeMap<>(Map.of(topic.name(), topic)));
         StringWriter text = new StringWriter();
 
-        ClusterReport.createReport("test", image, List.of(), Map.of(1, status)).printText(new PrintWriter(text, true));
+        ClusterReport.createReport("test", image, List.of(), Map.of(1, status), Set.of())
+                .printText(new PrintWriter(text, true));
 
         assertThat(text.toString())
                 .contains("degraded(/data/disk2)", "events-3 on broker 1: 450.0 GiB left")
                 .containsPattern("450.0 GiB +100.0 MiB/s +1:16:48");
+    }
+
+    @Test
+    void partitionThatCannotCommitMakesTheClusterUnavailableAndNoRestartSafe() {
+        ClusterImage brokersImage = NamedPartitionTest.createImage();
+        NamedPartition partition = NamedPartitionTest.createPartition(List.of(1, 2, 3), List.of());
+        var topic = new TopicInfo(partition.id().topicId(), "events", TopicConfig.DEFAULT, List.of(partition.info()));
+        ClusterImage image = new ClusterImage(
+                1,
+                1,
+                brokersImage.brokers(),
+                new TreeMap<>(Map.of(topic.id(), topic)),
+                new TreeMap<>(Map.of(topic.name(), topic)));
+        Set<PartitionId> stalledIds = Set.of(partition.id());
+
+        ClusterReport report = ClusterReport.createReport("test", image, List.of(), Map.of(), stalledIds);
+
+        assertThat(ClusterReport.createReport("test", image, List.of(), Map.of(), Set.of())
+                        .health())
+                .isEqualTo(Health.HEALTHY);
+        assertThat(report.health()).isEqualTo(Health.UNAVAILABLE);
+        assertThat(report.belowMinIsrPartitions().toString()).contains("events-0", "ISR [1, 2, 3]", "cannot commit");
+        assertThat(partition.dependsOnBroker(image, 1)).isFalse();
+        assertThat(NamedPartition.listPartitions(image, stalledIds).getFirst().dependsOnBroker(image, 1))
+                .isTrue();
     }
 
     private static BrokerInfo createBroker(boolean isFenced) {
@@ -85,6 +112,6 @@ class ClusterReportTest {
     private static ClusterReport createReport(Map<Integer, BrokerInfo> brokers) {
         ClusterImage image = new ClusterImage(1, 1, new TreeMap<>(brokers), new TreeMap<>(), new TreeMap<>());
         var controller = new ClusterConnection.Controller(101, "controller:9093", "active", 1L);
-        return ClusterReport.createReport("test", image, List.of(controller), Map.of());
+        return ClusterReport.createReport("test", image, List.of(controller), Map.of(), Set.of());
     }
 }

@@ -51,7 +51,7 @@ class NamedPartitionTest {
                 .toList();
     }
 
-    private static NamedPartition createPartition(List<Integer> isr, List<Integer> incompleteReplicas) {
+    static NamedPartition createPartition(List<Integer> isr, List<Integer> incompleteReplicas) {
         List<DirectoryId> directories =
                 BROKER_IDS.stream().map(DirectoryId::new).toList();
         List<Substitute> substitutes = List.of(new Substitute(4, 3, Substitute.Role.RETIRING));
@@ -75,7 +75,7 @@ class NamedPartitionTest {
         return new NamedPartition("topic", new PartitionId(new TopicId(1, 1), 0), info);
     }
 
-    private static ClusterImage createImage() {
+    static ClusterImage createImage() {
         SortedMap<Integer, BrokerInfo> brokers = new TreeMap<>();
         for (int id : BROKER_IDS) {
             var directory = new BrokerInfo.Directory(new DirectoryId(id), DirectoryHealth.HEALTHY, 0, null);

@@ -21,6 +21,12 @@ final class PeerLink implements ControllerLink.Listener {
     /** Covers a host name lookup and a TLS handshake in a JVM that has just started. */
     private static final long FIRST_RESPONSE_TIMEOUT_MS = 3_000;
 
+    /** Fills a jumbo frame, so a link with an MTU mismatch drops it, and fits into TCP's initial window. */
+    private static final byte[] PADDING = new byte[9_000];
+
+    /** Half of the controller's confirmation time, so that it knows all broken links of a broker when it selects one. */
+    private static final long PADDING_INTERVAL_MS = 300;
+
     private final int localBrokerId;
     private final long formationId;
     private final BrokerInfo peer;
@@ -34,6 +40,11 @@ final class PeerLink implements ControllerLink.Listener {
     private boolean awaitingResponse = true;
     private long remainingSilenceMs = FIRST_RESPONSE_TIMEOUT_MS;
     private long fencedVersion = -1;
+
+    /** Only the response to a padded probe resets this, so an unpadded one on a new connection hides no fault. */
+    private long remainingUnpaddedMs;
+
+    private boolean lastProbePadded;
 
     PeerLink(
             int localBrokerId,
@@ -83,15 +94,18 @@ final class PeerLink implements ControllerLink.Listener {
         awaitingResponse = true;
         if (!probeInFlight && link.isWritable()) {
             probeInFlight = true;
+            lastProbePadded = remainingUnpaddedMs <= 0;
             link.sendMessage(
                     PeerProbe.CODEC,
-                    new PeerProbe(localBrokerId, loop.getClock().getMonotonicNanos()));
+                    new PeerProbe(
+                            localBrokerId, loop.getClock().getMonotonicNanos(), lastProbePadded ? PADDING : null));
         }
     }
 
     /** Called every {@link ControllerLink#TICK_MS}. */
     void handleTick() {
         link.handleTick();
+        remainingUnpaddedMs -= ControllerLink.TICK_MS;
         if (awaitingResponse) {
             remainingSilenceMs -= ControllerLink.TICK_MS;
         }
@@ -118,6 +132,9 @@ final class PeerLink implements ControllerLink.Listener {
         }
         probeInFlight = false;
         awaitingResponse = false;
+        if (lastProbePadded) {
+            remainingUnpaddedMs = PADDING_INTERVAL_MS;
+        }
         remainingSilenceMs = UNREACHABLE_SILENCE_MS;
         fencedVersion = response.senderFenced() ? response.metadataVersion() : -1;
         probeDelays.addSample(loop.getClock().getMonotonicNanos() - response.requestTimeNanos());

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.common.ScheduledTask;
 import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.controller.protocol.HealthReport;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +57,7 @@ public final class PeerMonitor {
     private final List<SchedulingMonitor> schedulingMonitors = new CopyOnWriteArrayList<>();
     private volatile Consumer<Boolean> isolationListener = _ -> {};
     private volatile Runnable silentPeerListener = () -> {};
+    private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
     private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
@@ -101,14 +104,21 @@ public final class PeerMonitor {
         silentPeerListener = listener;
     }
 
+    /** {@code supplier} must be thread-safe. See {@link HealthReport#stalledPartitions}. */
+    public void setStalledPartitionSupplier(Supplier<List<PartitionId>> supplier) {
+        stalledPartitionSupplier = supplier;
+    }
+
     public HealthReport createReport() {
+        List<PartitionId> stalledPartitions = stalledPartitionSupplier.get();
         return new HealthReport(
                 schedulingMonitors.stream().map(SchedulingMonitor::getDelay).reduce(Delay.NONE, Delay::computeMaximum),
                 schedulingMonitors.stream()
                         .mapToInt(SchedulingMonitor::getUsagePercent)
                         .max()
                         .orElse(0),
-                links.values().stream().map(PeerLink::createReport).toList());
+                links.values().stream().map(PeerLink::createReport).toList(),
+                stalledPartitions.isEmpty() ? null : stalledPartitions);
     }
 
     /** Thread-safe. */

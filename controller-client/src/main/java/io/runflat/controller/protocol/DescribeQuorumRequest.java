@@ -1,6 +1,7 @@
 package io.runflat.controller.protocol;
 
 import io.runflat.common.Endpoint;
+import io.runflat.common.PartitionId;
 import io.runflat.common.codec.WireTag;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,10 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
     /** {@code silenceMs} is the time since the last heartbeat, or since the controller became active. */
     public record BrokerSession(int brokerId, boolean fenced, long appliedVersion, long silenceMs) {}
 
-    /** {@code committedIndex} is the Raft index of the entry that produced {@code metadataVersion}. */
+    /**
+     * @param committedIndex the Raft index of the entry that produced {@code metadataVersion}
+     * @param stalledPartitions those that cannot commit although the metadata allows it
+     */
     public record Response(
             ControllerError error,
             int leaderId,
@@ -23,10 +27,11 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
             Map<Integer, Endpoint> voters,
             List<BrokerSession> brokers,
             int placementWidth,
-            @Nullable Map<Integer, Long> matchIndexes) {}
+            @Nullable Map<Integer, Long> matchIndexes,
+            @Nullable List<PartitionId> stalledPartitions) {}
 
     @Override
     public Response createErrorResponse(ControllerError error) {
-        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null);
+        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null, null);
     }
 }

@@ -1,14 +1,25 @@
 package io.runflat.controller.protocol;
 
+import io.runflat.common.PartitionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a broker has measured about itself and its peers in the last seconds.
  *
  * @param schedulingDelay how late its event loops ran, apart from the time that they spent on their own work
  * @param loopUsagePercent the CPU time of its busiest event loop
+ * @param stalledPartitions partitions that it leads and that cannot commit, or null if there is none
  */
-public record HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
+public record HealthReport(
+        Delay schedulingDelay,
+        int loopUsagePercent,
+        List<Peer> peers,
+        @Nullable List<PartitionId> stalledPartitions) {
+    public HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
+        this(schedulingDelay, loopUsagePercent, peers, null);
+    }
+
     /**
      * @param sustainedMs the mean delay, if that has lasted for 1.5 s
      * @param recurringMs a peak that occurred at least three times in 6 s and once in the last 2 s, so that one pause does

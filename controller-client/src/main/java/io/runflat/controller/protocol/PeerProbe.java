@@ -1,9 +1,16 @@
 package io.runflat.controller.protocol;
 
 import io.runflat.common.codec.MessageCodec;
+import org.jspecify.annotations.Nullable;
 
-/** A broker's request to a peer, which measures their link. {@code sendTimeNanos} is on the sender's monotonic clock. */
-public record PeerProbe(int brokerId, long sendTimeNanos) {
+/**
+ * A broker's request to a peer, which measures their link.
+ *
+ * @param sendTimeNanos on the sender's monotonic clock
+ * @param padding ignored by the peer. It tests whether the link carries packets of the size that replication sends.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+public record PeerProbe(int brokerId, long sendTimeNanos, byte @Nullable [] padding) {
     public static final MessageCodec<PeerProbe> CODEC = MessageCodec.create(PeerProbe.class);
 
     /** @param senderFenced whether the probe's sender is fenced or unknown at the responder's {@code metadataVersion} */

@@ -2,6 +2,7 @@ package io.runflat.controller.broker;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.partition.PartitionControl;
 import io.runflat.controller.protocol.DescribeQuorumRequest;
@@ -103,13 +104,23 @@ public final class BrokerControl {
         sessions.remove(brokerId);
     }
 
-    public void handleHeartbeat(Heartbeat.BrokerStatus status) {
+    /**
+     * Returns whether the heartbeat has renewed the session, so that the broker may get a lease. That of a broker with
+     * stalled metadata has not: the broker would miss its elections, so its session must expire as if it were silent.
+     *
+     * @param knownVersion the highest metadata version that the broker has received
+     */
+    public boolean handleHeartbeat(Heartbeat.BrokerStatus status, long knownVersion) {
         if (!EpochChecks.isCurrentIncarnation(state, status.brokerId(), status.brokerEpoch())) {
             CodeProbes.recordHit("controller.stale_heartbeat");
-            return;
+            return false;
         }
         BrokerInfo broker = state.getBroker(status.brokerId());
         BrokerSession session = getSession(broker.id());
+        session.recordProgress(status, knownVersion);
+        if (session.isMetadataStalled()) {
+            return false;
+        }
         session.recordHeartbeat(status);
         prober.cancelProbe(broker.id());
         boolean shuttingDown = broker.shuttingDown() || status.shuttingDown();
@@ -129,6 +140,7 @@ public final class BrokerControl {
             writeBroker(broker, directories, fenced, shuttingDown);
             partitions.reconcileBroker(broker.id());
         }
+        return true;
     }
 
     /** A failure is permanent for the incarnation, even if an older heartbeat arrives later on another connection. */
@@ -155,13 +167,22 @@ public final class BrokerControl {
     }
 
     public void advanceTime(long elapsedMs) {
-        sessions.values().forEach(session -> session.advanceTime(elapsedMs));
+        long expectedVersion = computeExpectedVersion();
+        sessions.forEach((brokerId, session) -> {
+            session.advanceTime(elapsedMs);
+            session.advanceStallTimers(elapsedMs, state.getBroker(brokerId), expectedVersion);
+        });
         long timeoutMs = computeSessionTimeoutMs();
         sessions.forEach((brokerId, session) -> {
             long silenceMs = session.getSilenceMs();
             if (!session.isExpired() && silenceMs >= timeoutMs) {
                 CodeProbes.recordHit("controller.fenced_by_timeout");
-                expireSession(brokerId, "it sent no heartbeat for " + silenceMs + " ms");
+                expireSession(
+                        brokerId,
+                        session.isMetadataStalled()
+                                ? "it stays at metadata version " + session.getAppliedVersion()
+                                        + ", while other brokers have applied version " + expectedVersion
+                                : "it sent no heartbeat for " + silenceMs + " ms");
             } else if (silenceMs >= PROBE_SILENCE_MS && silenceMs - elapsedMs < PROBE_SILENCE_MS) {
                 probeBroker(brokerId);
             }
@@ -188,6 +209,19 @@ public final class BrokerControl {
                 .toArray();
         long commonGapMs = gapsMs.length == 0 ? 0 : gapsMs[(gapsMs.length - 1) / 4];
         return sessionTimeoutMs + Math.clamp(2 * (commonGapMs - NORMAL_GAP_MS), 0, MAX_TIMEOUT_EXTENSION_MS);
+    }
+
+    /**
+     * Returns the metadata version that a quarter of the unfenced brokers have applied. If fewer have applied a change,
+     * the cause is the network or this controller.
+     */
+    private long computeExpectedVersion() {
+        long[] versions = state.getBrokers().stream()
+                .filter(broker -> !broker.fenced())
+                .mapToLong(broker -> getSession(broker.id()).getAppliedVersion())
+                .sorted()
+                .toArray();
+        return versions.length == 0 ? 0 : versions[versions.length * 3 / 4];
     }
 
     private void expireSession(int brokerId, String reason) {
@@ -267,6 +301,11 @@ public final class BrokerControl {
             }
         }
         return lowestVersion;
+    }
+
+    /** See {@link CommitStalls}. */
+    public List<PartitionId> findStalledPartitions() {
+        return new CommitStalls(state, this::getSession).findStalledPartitions();
     }
 
     public List<DescribeQuorumRequest.BrokerSession> describeSessions() {

@@ -1,5 +1,6 @@
 package io.runflat.controller.broker;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.HealthReport;
@@ -21,7 +22,17 @@ public final class BrokerSession {
     /** The default {@code request.timeout.ms} of the Java producer. */
     private static final long CLIENT_REQUEST_TIMEOUT_MS = 30_000;
 
-    private final Map<DirectoryId, Long> durableSequences = new HashMap<>();
+    /** With the session timeout that follows, this outlasts the replacement of a half-open connection. */
+    private static final long RECEIVE_STALL_TIMEOUT_MS = 2_000;
+
+    /** A large change can occupy the shards of a busy broker for seconds. */
+    private static final long APPLY_STALL_TIMEOUT_MS = 10_000;
+
+    private static final long WAL_STALL_TIMEOUT_MS = 2_000;
+
+    private final Map<DirectoryId, ProgressTimer> durableSequences = new HashMap<>();
+    private final ProgressTimer receivedVersion = new ProgressTimer();
+    private final ProgressTimer appliedVersion = new ProgressTimer();
     /** Whether the broker was already fenced when this controller became active, and has been silent since. */
     private boolean absent;
 
@@ -32,13 +43,20 @@ public final class BrokerSession {
     private long silenceMs;
     private long peakGapMs;
     private long liveMs;
-    private long appliedVersion;
     private long requiredVersion;
 
     BrokerSession(boolean expired, long requiredVersion) {
         this.expired = expired;
         this.absent = expired;
         this.requiredVersion = requiredVersion;
+    }
+
+    void recordProgress(Heartbeat.BrokerStatus status, long knownVersion) {
+        receivedVersion.recordValue(knownVersion);
+        appliedVersion.recordValue(status.appliedVersion());
+        for (DirectoryStatus directory : status.directories()) {
+            getDurableSequence(directory.id()).recordValue(directory.durableSequence());
+        }
     }
 
     void recordHeartbeat(Heartbeat.BrokerStatus status) {
@@ -48,15 +66,41 @@ public final class BrokerSession {
         absent = false;
         healthReport = status.health();
         processEnded = false;
-        appliedVersion = Math.max(appliedVersion, status.appliedVersion());
-        for (DirectoryStatus directory : status.directories()) {
-            durableSequences.merge(directory.id(), directory.durableSequence(), Math::max);
-        }
     }
 
     void advanceTime(long elapsedMs) {
         silenceMs += elapsedMs;
         liveMs = expired ? 0 : liveMs + elapsedMs;
+    }
+
+    /**
+     * A stall counts only while heartbeats arrive, so a pause of the broker is none. A degraded directory writes WAL
+     * frames as probes, so its sequence number rises even without appends.
+     *
+     * @param expectedVersion the metadata version that other brokers have applied
+     */
+    void advanceStallTimers(long elapsedMs, BrokerInfo broker, long expectedVersion) {
+        long observedMs = silenceMs < UNRESPONSIVE_SILENCE_MS ? elapsedMs : 0;
+        receivedVersion.advanceTime(observedMs, !broker.fenced() && receivedVersion.getValue() < expectedVersion);
+        appliedVersion.advanceTime(observedMs, !broker.fenced() && appliedVersion.getValue() < expectedVersion);
+        for (BrokerInfo.Directory directory : broker.directories()) {
+            getDurableSequence(directory.id()).advanceTime(observedMs, directory.health() == DirectoryHealth.DEGRADED);
+        }
+    }
+
+    /** Returns whether the broker does not receive, or does not apply, the metadata that other brokers have applied. */
+    boolean isMetadataStalled() {
+        return receivedVersion.getStallMs() >= RECEIVE_STALL_TIMEOUT_MS
+                || appliedVersion.getStallMs() >= APPLY_STALL_TIMEOUT_MS;
+    }
+
+    boolean isWalStalled(DirectoryId directoryId) {
+        ProgressTimer sequence = durableSequences.get(directoryId);
+        return sequence != null && sequence.getStallMs() >= WAL_STALL_TIMEOUT_MS;
+    }
+
+    private ProgressTimer getDurableSequence(DirectoryId directoryId) {
+        return durableSequences.computeIfAbsent(directoryId, _ -> new ProgressTimer());
     }
 
     @Nullable
@@ -108,7 +152,7 @@ public final class BrokerSession {
     }
 
     public long getAppliedVersion() {
-        return appliedVersion;
+        return appliedVersion.getValue();
     }
 
     /** Sets the version that the broker must apply before it is unfenced. */
@@ -117,7 +161,7 @@ public final class BrokerSession {
     }
 
     boolean hasAppliedRequiredVersion() {
-        return appliedVersion >= requiredVersion;
+        return appliedVersion.getValue() >= requiredVersion;
     }
 
     /** Returns {@code directories} with each witness raised to the highest reported sequence number. */
@@ -126,7 +170,9 @@ public final class BrokerSession {
                 .map(directory -> new BrokerInfo.Directory(
                         directory.id(),
                         directory.health(),
-                        Math.max(directory.witnessSequence(), durableSequences.getOrDefault(directory.id(), 0L)),
+                        Math.max(
+                                directory.witnessSequence(),
+                                getDurableSequence(directory.id()).getValue()),
                         directory.damagedPartitions()))
                 .toList();
     }

@@ -3,6 +3,7 @@ package io.runflat.replication.shard;
 import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.client.MetadataListener;
 import io.runflat.metadata.BrokerSetting;
@@ -32,6 +33,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
     private final List<ReplicaShard> shards;
     private final BackfillTracker backfillTracker;
     private final List<ShardContext> contexts;
+    private final List<CommitStallMonitor> stallMonitors;
     private volatile ClusterImage image = ClusterImage.EMPTY;
 
     /**
@@ -63,6 +65,10 @@ public final class ReplicaManager implements Shards, MetadataListener {
                     return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller, compactor);
                 })
                 .toList();
+        this.stallMonitors = shards.stream()
+                .map(shard -> new CommitStallMonitor(contexts.get(shard.getIndex()), shard.getPartitions()))
+                .toList();
+        stallMonitors.forEach(CommitStallMonitor::startSampling);
         this.backfillTracker = new BackfillTracker(clock, shards.size());
         shards.forEach(shard -> shard.getLoop().execute(() -> shard.startSampling(backfillTracker)));
         transport.registerService(
@@ -74,6 +80,14 @@ public final class ReplicaManager implements Shards, MetadataListener {
     /** Thread-safe. */
     public BackfillProgress getBackfillProgress() {
         return backfillTracker.getProgress();
+    }
+
+    /** See {@link CommitStallMonitor}. Thread-safe. */
+    public List<PartitionId> getStalledPartitions() {
+        return stallMonitors.stream()
+                .flatMap(monitor -> monitor.getStalledPartitions().stream())
+                .limit(CommitStallMonitor.MAX_REPORTED_COUNT)
+                .toList();
     }
 
     @Override

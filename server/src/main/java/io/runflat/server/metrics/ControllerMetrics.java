@@ -1,6 +1,7 @@
 package io.runflat.server.metrics;
 
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.Controller;
 import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.metadata.AwaitedReplicas;
@@ -12,6 +13,8 @@ import io.runflat.metadata.Substitute;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The role of a controller and, while it is active, the state of the cluster. */
 record ControllerMetrics(Controller controller, EventLoop loop) implements MetricSource {
@@ -28,6 +31,8 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         HEALTHY
     }
 
+    private record ClusterSample(ClusterImage image, List<PartitionId> stalledIds) {}
+
     Optional<String> findReadinessProblem() {
         return controller.getStatus().role() == ControllerStatus.Role.OUTDATED
                 ? Optional.of("a broker has newer metadata than this controller")
@@ -42,11 +47,13 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         scrape.addValue(Metric.CONTROLLER_TERM, status.term());
         scrape.addValue(Metric.METADATA_VERSION, status.metadataVersion());
         if (isActive) {
-            scrape.queryLoop(loop, controller::getImage).ifPresent(image -> collectClusterMetrics(scrape, image));
+            scrape.queryLoop(loop, () -> new ClusterSample(controller.getImage(), controller.findStalledPartitions()))
+                    .ifPresent(
+                            sample -> collectClusterMetrics(scrape, sample.image(), Set.copyOf(sample.stalledIds())));
         }
     }
 
-    private static void collectClusterMetrics(Scrape scrape, ClusterImage image) {
+    private static void collectClusterMetrics(Scrape scrape, ClusterImage image, Set<PartitionId> stalledIds) {
         List<PartitionInfo> partitions = image.topics().values().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .toList();
@@ -76,7 +83,12 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
         scrape.addCounts(
                 Metric.CLUSTER_PARTITIONS,
                 PartitionState.class,
-                partitions.stream().map(partition -> getPartitionState(image, partition)));
+                image.topics().values().stream()
+                        .flatMap(topic -> IntStream.range(0, topic.partitions().size())
+                                .mapToObj(index -> getPartitionState(
+                                        image,
+                                        topic.partitions().get(index),
+                                        stalledIds.contains(new PartitionId(topic.id(), index))))));
         scrape.addCounts(
                 Metric.CLUSTER_SUBSTITUTES,
                 Substitute.Role.class,
@@ -99,11 +111,12 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
     }
 
     /** A replica that a reassignment is still adding does not make the partition under-replicated. An incomplete or substituted one does. */
-    private static PartitionState getPartitionState(ClusterImage image, PartitionInfo partition) {
+    private static PartitionState getPartitionState(ClusterImage image, PartitionInfo partition, boolean isStalled) {
         if (partition.leader() == PartitionInfo.NO_BROKER) {
             return PartitionState.OFFLINE;
         }
-        if (partition.lacksWritableReplicas(brokerId -> image.brokers().get(brokerId))) {
+        if (isStalled
+                || partition.lacksWritableReplicas(brokerId -> image.brokers().get(brokerId))) {
             return PartitionState.UNDER_MIN_ISR;
         }
         boolean lacksReplica = partition.getCompleteAssignedIsr().size()

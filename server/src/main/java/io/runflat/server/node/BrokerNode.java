@@ -59,6 +59,7 @@ public final class BrokerNode {
                 lifecycle.getClusterClock(),
                 random);
         lifecycle.getPeerMonitor().setIsolationListener(replicaManager::setIsolated);
+        lifecycle.getPeerMonitor().setStalledPartitionSupplier(replicaManager::getStalledPartitions);
         replicaManager.setDelayListener(lifecycle.getPeerMonitor()::addReplicationDelay);
         environment.shardLoops().forEach(lifecycle.getPeerMonitor()::monitorLoop);
         for (DataDirectory directory : directories) {

@@ -22,7 +22,7 @@ final class SimulatedConnection implements Connection {
     private static final long CONNECT_TIMEOUT_MS = 2_000;
     private static final int FRAME_HEADER_SIZE = 4;
 
-    private record Packet(long arrivalNanos, Runnable delivery) {}
+    private record Packet(long arrivalNanos, int sizeBytes, Runnable delivery) {}
 
     private final SimulatedNetwork network;
     private final SimulationScheduler scheduler;
@@ -66,7 +66,7 @@ final class SimulatedConnection implements Connection {
         if (!closed) {
             unprocessedBytes += content.length;
             writable &= unprocessedBytes <= network.getWritabilityLimit();
-            sendPacket(() -> {
+            sendPacket(content.length, () -> {
                 if (peer != null) {
                     peer.receiveMessage(content, this);
                 }
@@ -127,7 +127,7 @@ final class SimulatedConnection implements Connection {
                 scheduler.scheduleNanos(packet.arrivalNanos() - scheduler.getNowNanos(), this::deliverPackets);
                 return;
             }
-            if (!network.isReachable(transport.getEndpoint(), remoteEndpoint)) {
+            if (!network.canDeliver(transport.getEndpoint(), remoteEndpoint, packet.sizeBytes())) {
                 network.addBlockedSender(this);
                 return;
             }
@@ -137,8 +137,12 @@ final class SimulatedConnection implements Connection {
     }
 
     private void sendPacket(Runnable delivery) {
+        sendPacket(0, delivery);
+    }
+
+    private void sendPacket(int sizeBytes, Runnable delivery) {
         long delayNanos = network.drawDelayNanos(transport.getEndpoint());
-        packets.add(new Packet(scheduler.getNowNanos() + delayNanos, delivery));
+        packets.add(new Packet(scheduler.getNowNanos() + delayNanos, sizeBytes, delivery));
         if (!deliveryPending) {
             deliveryPending = true;
             scheduler.scheduleNanos(delayNanos, this::deliverPackets);

@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Map<Endpoint, SimulatedTransport> transports = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Map<Link, Integer> maxMessageSizes = new HashMap<>();
     private final Set<SimulatedConnection> blockedSenders = new LinkedHashSet<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
@@ -84,6 +85,11 @@ public final class SimulatedNetwork {
         blockedLinks.add(new Link(source, destination));
     }
 
+    /** Like an MTU mismatch: until {@link #unblockAllLinks}, a message above {@code maxBytes} blocks its connection. */
+    public void blockLargeMessages(Endpoint source, Endpoint destination, int maxBytes) {
+        maxMessageSizes.put(new Link(source, destination), maxBytes);
+    }
+
     public void unblockLink(Endpoint source, Endpoint destination) {
         blockedLinks.remove(new Link(source, destination));
         resumeBlockedSenders();
@@ -91,6 +97,7 @@ public final class SimulatedNetwork {
 
     public void unblockAllLinks() {
         blockedLinks.clear();
+        maxMessageSizes.clear();
         resumeBlockedSenders();
     }
 
@@ -111,6 +118,12 @@ public final class SimulatedNetwork {
         SimulatedTransport transport = transports.get(destination);
         return (transport == null || transport.hasPower())
                 && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, destination)));
+    }
+
+    boolean canDeliver(Endpoint source, Endpoint destination, int sizeBytes) {
+        return isReachable(source, destination)
+                && (maxMessageSizes.isEmpty()
+                        || sizeBytes <= maxMessageSizes.getOrDefault(new Link(source, destination), sizeBytes));
     }
 
     long drawDelayNanos(Endpoint source) {
