@@ -24,17 +24,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.connect.cli.ConnectDistributed;
 import org.apache.kafka.connect.mirror.MirrorMaker;
+import org.apache.kafka.tools.consumer.group.ConsumerGroupCommand;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,13 +130,16 @@ class FrameworksIT {
     void mirrorMakerMovesTopicsAndAGroupFromKafka() throws Exception {
         ClusterOptions options = TestCluster.createOptions(Files.createDirectory(directory.resolve("kafka")), 3, 1)
                 .setStartTimeout(TIMEOUT)
-                .setLauncher(
-                        new KafkaLauncher(Path.of("target"), 1L << 30, Map.of("broker.session.timeout.ms", "18000")));
+                .setLauncher(new KafkaLauncher(
+                        Path.of("target"),
+                        1L << 30,
+                        Map.of("broker.session.timeout.ms", "18000", "log.cleaner.backoff.ms", "500")));
         try (LocalCluster kafka = LocalCluster.startCluster(options)) {
             JavaClients source = new JavaClients(kafka.getBootstrapServers());
             List<String> values = JavaClients.createValues(3 * RECORD_COUNT);
             source.createTopic(new NewTopic("orders", 1, (short) 3));
-            source.createTopic(new NewTopic("prices", 2, (short) 3).configs(Map.of("cleanup.policy", "compact")));
+            source.createTopic(new NewTopic("prices", 2, (short) 3)
+                    .configs(Map.of("cleanup.policy", "compact", "compression.zstd.level", "6")));
             source.produceValues("orders", values.subList(0, 2 * RECORD_COUNT), Map.of());
             source.produceValues("prices", values, Map.of());
             source.consumeValues("orders", "billing", 2 * RECORD_COUNT);
@@ -145,16 +150,62 @@ class FrameworksIT {
                         .get();
             }
 
+            createUntranslatableOffsets(source);
+
             try (ExternalCommand mirrorMaker = startJava(MirrorMaker.class, writeMirrorMakerSettings(kafka))) {
                 waitForValue(mirrorMaker, (long) RECORD_COUNT, () -> sumCommittedOffsets("billing"));
                 waitForValue(mirrorMaker, readValues(source, "prices"), () -> readValues(clients, "prices"));
+                waitForValue(mirrorMaker, List.of("key", "last"), () -> readValues(clients, "compacted"));
+                resetOffsetsAsDocumented(List.of("orders", "expired", "compacted"));
+                waitForValue(
+                        mirrorMaker,
+                        Map.of("orders-0", (long) RECORD_COUNT, "expired-0", 0L, "compacted-0", 0L),
+                        () -> readCommittedOffsets("billing"));
             }
+            assertThat(clients.consumeValues("compacted", "billing", 2)).containsExactly("key", "last");
             assertThat(readValues(clients, "orders")).isEqualTo(values.subList(RECORD_COUNT, 2 * RECORD_COUNT));
             assertThat(describeCleanupPolicy("prices")).isEqualTo("compact");
             List<String> newValues = values.subList(2 * RECORD_COUNT, values.size());
             clients.produceValues("orders", newValues, Map.of());
             assertThat(clients.consumeValues("orders", "billing", RECORD_COUNT)).isEqualTo(newValues);
         }
+    }
+
+    /** Creates two partitions in which no record remains at or below the group's offset. */
+    private static void createUntranslatableOffsets(JavaClients source) throws Exception {
+        source.createTopic(new NewTopic("expired", 1, (short) 3));
+        source.createTopic(new NewTopic("compacted", 1, (short) 3)
+                .configs(Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")));
+        for (String topic : List.of("expired", "compacted")) {
+            source.produceValues(topic, List.of("key"), Map.of());
+            source.consumeValues(topic, "billing", 1);
+        }
+        try (Admin admin = source.createAdmin()) {
+            admin.deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(1)))
+                    .all()
+                    .get();
+        }
+        for (String value : List.of("key", "key", "last")) {
+            source.produceValues("compacted", List.of(value), Map.of());
+        }
+        assertThat(Waits.waitUntil(
+                        TIMEOUT, () -> source.readTopic("compacted").getFirst().offset() == 2))
+                .as("Kafka has compacted the topic")
+                .isTrue();
+    }
+
+    private static void resetOffsetsAsDocumented(List<String> topics) throws IOException {
+        String command = Files.readAllLines(Path.of("../docs/migration.md")).stream()
+                .map(String::strip)
+                .filter(line -> line.startsWith("kafka-consumer-groups.sh ") && line.contains("--reset-offsets"))
+                .findFirst()
+                .orElseThrow()
+                .replace("runflat:9092", cluster.getBootstrapServers())
+                .replace("orders", String.join(" --topic ", topics));
+        ExternalCommand.runKafkaTool(
+                directory,
+                ConsumerGroupCommand.class,
+                Stream.of(command.split(" ")).skip(1).toList());
     }
 
     private static Path writeMirrorMakerSettings(LocalCluster kafka) throws IOException {
@@ -213,10 +264,17 @@ class FrameworksIT {
     }
 
     private static long sumCommittedOffsets(String groupId) throws Exception {
+        return readCommittedOffsets(groupId).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    private static Map<String, Long> readCommittedOffsets(String groupId) throws Exception {
         try (Admin admin = clients.createAdmin()) {
-            return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get().values().stream()
-                    .mapToLong(OffsetAndMetadata::offset)
-                    .sum();
+            return admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get().entrySet().stream()
+                    .collect(Collectors.toMap(
+                            entry -> entry.getKey().toString(),
+                            entry -> entry.getValue().offset()));
         }
     }
 
