@@ -21,7 +21,10 @@ import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shard;
 import io.runflat.storage.OffsetRange;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,12 +44,14 @@ final class GroupCoordinator {
     private final GroupConfig config;
     private final GroupMemory memory;
     private final Shard shard;
+    private final BooleanSupplier hasLease;
     private final EventLoop loop;
     private final Partition partition;
     private final RandomGenerator random;
     private final GroupLogReplayer replayer;
     private final LogWriter writer;
     private final ReadQueue reads;
+    private final ConfirmedAnswers answers;
     private final ClusterClock clock;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
@@ -58,12 +63,14 @@ final class GroupCoordinator {
             GroupConfig config,
             GroupMemory memory,
             Shard shard,
+            BooleanSupplier hasLease,
             Partition partition,
             ClusterClock clock,
             RandomGenerator random) {
         this.config = config;
         this.memory = memory;
         this.shard = shard;
+        this.hasLease = hasLease;
         this.loop = shard.getLoop();
         this.partition = partition;
         this.random = random;
@@ -72,6 +79,9 @@ final class GroupCoordinator {
         this.replayer = new GroupLogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
         this.reads = new ReadQueue(partition, loop, writer, config.commitTimeoutMs());
+        // With a queue of their own, heartbeats do not wait behind a read that waits for a write.
+        this.answers =
+                new ConfirmedAnswers(partition, loop, new ReadQueue(partition, loop, writer, config.commitTimeoutMs()));
     }
 
     /** {@code onClosed} runs once the replica is deleted or its directory has failed. */
@@ -86,12 +96,29 @@ final class GroupCoordinator {
         scheduleRefresh(0);
     }
 
-    /** Runs exactly one of the two arguments, inline. */
-    void serveRequest(Consumer<Leadership> request, Consumer<GroupError> onRefused) {
+    /** Runs {@code request} inline if this replica coordinates. See {@link ConfirmedAnswers} for its answer. */
+    <T> void answerRequest(
+            long arrivalNanos,
+            BiConsumer<Leadership, Consumer<T>> request,
+            Function<GroupError, T> createFailure,
+            Consumer<T> callback) {
+        serveRequest(
+                leader -> answers.runRequest(
+                        arrivalNanos, answer -> request.accept(leader, answer), createFailure, callback),
+                error -> callback.accept(createFailure.apply(error)));
+    }
+
+    /** Runs exactly one of the two arguments, inline. A heartbeat succeeds during loading, so that needs evidence too. */
+    private void serveRequest(Consumer<Leadership> request, Consumer<GroupError> onRefused) {
         boolean caughtUp = refreshState();
         if (leadership != null && caughtUp) {
             request.accept(leadership);
-        } else if (isLeader() || (!partition.isClosed() && partition.isLeadershipExpected())) {
+        } else if (isLeader()) {
+            onRefused.accept(
+                    partition.isLeadershipConfirmed()
+                            ? GroupError.COORDINATOR_LOAD_IN_PROGRESS
+                            : GroupError.COORDINATOR_NOT_AVAILABLE);
+        } else if (!partition.isClosed() && partition.isLeadershipExpected() && hasLease.getAsBoolean()) {
             onRefused.accept(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
         } else {
             onRefused.accept(GroupError.NOT_COORDINATOR);

@@ -24,7 +24,9 @@ import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -62,8 +64,8 @@ public final class GroupCoordinators {
                 new OffsetsTopic(config, topicDefaults, shards, controller),
                 new GroupMemory(config.memoryBytes()));
         for (Shard shard : shards.getShards()) {
-            ShardCoordinators coordinators =
-                    new ShardCoordinators(config, result.memory, shard, clock, new SplittableRandom(random.nextLong()));
+            ShardCoordinators coordinators = new ShardCoordinators(
+                    config, result.memory, shard, shards::hasLease, clock, new SplittableRandom(random.nextLong()));
             result.coordinatorsByShard.add(coordinators);
             shard.getLoop().execute(coordinators::start);
         }
@@ -84,17 +86,18 @@ public final class GroupCoordinators {
     public void joinGroup(JoinRequest request, Consumer<JoinResult> callback) {
         submitMemberRequest(
                 request.groupId(),
-                leader -> leader.groups().joinGroup(request, callback),
-                error -> callback.accept(
-                        JoinResult.createFailure(error, request.member().memberId())));
+                (leader, answer) -> leader.groups().joinGroup(request, answer),
+                error -> JoinResult.createFailure(error, request.member().memberId()),
+                callback);
     }
 
     /** Completes once the leader's assignment is committed. */
     public void syncGroup(SyncRequest request, Consumer<SyncResult> callback) {
         submitMemberRequest(
                 request.groupId(),
-                leader -> leader.groups().syncGroup(request, callback),
-                error -> callback.accept(SyncResult.createFailure(error)));
+                (leader, answer) -> leader.groups().syncGroup(request, answer),
+                SyncResult::createFailure,
+                callback);
     }
 
     /** Runs {@code callback} once the caller's earlier requests for the group have taken effect, even if they still wait. */
@@ -105,7 +108,8 @@ public final class GroupCoordinators {
     public void sendHeartbeat(String groupId, MemberIdentity member, int generation, Consumer<GroupError> callback) {
         submitMemberRequest(
                 groupId,
-                leader -> callback.accept(leader.groups().processHeartbeat(groupId, member, generation)),
+                (leader, answer) -> answer.accept(leader.groups().processHeartbeat(groupId, member, generation)),
+                Function.identity(),
                 callback);
     }
 
@@ -113,16 +117,18 @@ public final class GroupCoordinators {
             String groupId, List<MemberIdentity> members, Consumer<ItemErrors<MemberIdentity>> callback) {
         submitMemberRequest(
                 groupId,
-                leader -> callback.accept(leader.groups().leaveGroup(groupId, members)),
-                error -> callback.accept(ItemErrors.createUniform(error)));
+                (leader, answer) -> answer.accept(leader.groups().leaveGroup(groupId, members)),
+                ItemErrors::createUniform,
+                callback);
     }
 
     /** Completes once the accepted offsets are committed, which they are atomically. */
     public void commitOffsets(CommitRequest request, Consumer<ItemErrors<PartitionId>> callback) {
         submitRequest(
                 request.groupId(),
-                leader -> leader.offsets().commitOffsets(request, callback),
-                error -> callback.accept(ItemErrors.createUniform(error)));
+                (leader, answer) -> leader.offsets().commitOffsets(request, answer),
+                ItemErrors::createUniform,
+                callback);
     }
 
     /** Returns only committed offsets, and reflects every write that was acknowledged before this call. */
@@ -137,20 +143,26 @@ public final class GroupCoordinators {
             String groupId, List<PartitionId> partitions, Consumer<ItemErrors<PartitionId>> callback) {
         submitMemberRequest(
                 groupId,
-                leader -> leader.offsets().deleteOffsets(groupId, partitions, callback),
-                error -> callback.accept(ItemErrors.createUniform(error)));
+                (leader, answer) -> leader.offsets().deleteOffsets(groupId, partitions, answer),
+                ItemErrors::createUniform,
+                callback);
     }
 
     public void describeGroup(String groupId, Consumer<GroupDescription> callback) {
         submitRequest(
                 groupId,
-                leader -> callback.accept(leader.groups().describeGroup(groupId)),
-                error -> callback.accept(GroupDescription.createFailure(error)));
+                (leader, answer) -> answer.accept(leader.groups().describeGroup(groupId)),
+                GroupDescription::createFailure,
+                callback);
     }
 
     /** Deletes an empty group with its offsets. */
     public void deleteGroup(String groupId, Consumer<GroupError> callback) {
-        submitRequest(groupId, leader -> leader.groups().deleteGroup(groupId, callback), callback);
+        submitRequest(
+                groupId,
+                (leader, answer) -> leader.groups().deleteGroup(groupId, answer),
+                Function.identity(),
+                callback);
     }
 
     public void listGroups(Consumer<GroupListing> callback) {
@@ -181,16 +193,28 @@ public final class GroupCoordinators {
     }
 
     /** The empty group ID may hold offsets, which old clients commit by default, but no members. */
-    private void submitMemberRequest(String groupId, Consumer<Leadership> request, Consumer<GroupError> onRefused) {
+    private <T> void submitMemberRequest(
+            String groupId,
+            BiConsumer<Leadership, Consumer<T>> request,
+            Function<GroupError, T> createFailure,
+            Consumer<T> callback) {
         if (groupId.isEmpty()) {
-            refuseRequest(GroupError.INVALID_GROUP_ID, onRefused);
+            refuseRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(createFailure.apply(error)));
         } else {
-            submitRequest(groupId, request, onRefused);
+            submitRequest(groupId, request, createFailure, callback);
         }
     }
 
-    private void submitRequest(String groupId, Consumer<Leadership> request, Consumer<GroupError> onRefused) {
-        routeRequest(groupId, coordinator -> coordinator.serveRequest(request, onRefused), onRefused);
+    private <T> void submitRequest(
+            String groupId,
+            BiConsumer<Leadership, Consumer<T>> request,
+            Function<GroupError, T> createFailure,
+            Consumer<T> callback) {
+        long arrivalNanos = shards.getShards().getFirst().getLoop().getClock().getMonotonicNanos();
+        routeRequest(
+                groupId,
+                coordinator -> coordinator.answerRequest(arrivalNanos, request, createFailure, callback),
+                error -> callback.accept(createFailure.apply(error)));
     }
 
     private void routeRequest(String groupId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRefused) {

@@ -83,6 +83,11 @@ final class OffsetManager {
         });
         if (accepted.isEmpty()) {
             callback.accept(new ItemErrors<>(GroupError.NONE, refused));
+            return;
+        }
+        refuseNewOffsetsAtLimit(request.groupId(), accepted, refused);
+        if (accepted.isEmpty()) {
+            callback.accept(new ItemErrors<>(GroupError.MESSAGE_TOO_LARGE, refused));
         } else {
             writeCommit(
                     new OffsetCommit(request.groupId(), accepted),
@@ -90,10 +95,26 @@ final class OffsetManager {
         }
     }
 
+    /** Moves the group's new partitions from {@code offsets} to {@code refused} unless the whole commit fits. */
+    private void refuseNewOffsetsAtLimit(
+            String groupId, List<StoredOffset> offsets, Map<PartitionId, GroupError> refused) {
+        StoredGroup stored = replayer.getStore().findGroup(groupId);
+        long growthBytes = StoredGroup.estimateGrowth(stored, new OffsetCommit(groupId, offsets));
+        if (!memory.admitGrowth(growthBytes, !liveGroups.hasGroup(groupId))) {
+            offsets.removeIf(offset -> {
+                boolean isNew = stored == null || !stored.hasOffset(offset.partitionId());
+                if (isNew) {
+                    refused.put(offset.partitionId(), GroupError.MESSAGE_TOO_LARGE);
+                }
+                return isNew;
+            });
+        }
+    }
+
     /** The growth is reserved until the store has it, so that concurrent commits cannot pass the limit together. */
     private void writeCommit(OffsetCommit commit, Consumer<GroupError> callback) {
         long growthBytes = StoredGroup.estimateGrowth(replayer.getStore().findGroup(commit.groupId()), commit);
-        if (!memory.admitGrowth(growthBytes, !liveGroups.hasGroup(commit.groupId()))) {
+        if (!memory.admitUpdate(growthBytes)) {
             callback.accept(GroupError.MESSAGE_TOO_LARGE);
             return;
         }
@@ -148,9 +169,9 @@ final class OffsetManager {
                 continue;
             }
             Predicate<String> subscribed = group == null ? _ -> false : group.getSubscriptionFilter();
-            long emptySinceMs = group == null ? stored.getMembership().timestampMs() : 0;
+            long retentionStartMs = group == null ? stored.getMembership().timestampMs() : group.getRetentionStartMs();
             List<ExpiredOffset> expired = stored.getOffsets().stream()
-                    .filter(offset -> isExpired(offset, subscribed, emptySinceMs, cutoffsByRetentionMs))
+                    .filter(offset -> isExpired(offset, subscribed, retentionStartMs, cutoffsByRetentionMs))
                     .limit(MAX_EXPIRED_OFFSETS_PER_GROUP)
                     .map(offset -> new ExpiredOffset(offset.partitionId(), offset.commitTimestampMs()))
                     .toList();
@@ -165,7 +186,7 @@ final class OffsetManager {
     private boolean isExpired(
             StoredOffset offset,
             Predicate<String> subscribed,
-            long emptySinceMs,
+            long retentionStartMs,
             Map<Long, Long> cutoffsByRetentionMs) {
         TopicInfo topic = shard.getImage().topics().get(offset.partitionId().topicId());
         if (topic == null) {
@@ -173,7 +194,7 @@ final class OffsetManager {
         }
         long retentionMs = offset.retentionMs() < 0 ? config.offsetsRetentionMs() : offset.retentionMs();
         long cutoffMs = cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs);
-        return Math.max(offset.commitTimestampMs(), emptySinceMs) <= cutoffMs && !subscribed.test(topic.name());
+        return Math.max(offset.commitTimestampMs(), retentionStartMs) <= cutoffMs && !subscribed.test(topic.name());
     }
 
     private GroupError admitCommit(CommitRequest request) {

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,21 @@ final class ShardCoordinators {
     private final GroupConfig config;
     private final GroupMemory memory;
     private final Shard shard;
+    private final BooleanSupplier hasLease;
     private final ClusterClock clock;
     private final RandomGenerator random;
 
-    ShardCoordinators(GroupConfig config, GroupMemory memory, Shard shard, ClusterClock clock, RandomGenerator random) {
+    ShardCoordinators(
+            GroupConfig config,
+            GroupMemory memory,
+            Shard shard,
+            BooleanSupplier hasLease,
+            ClusterClock clock,
+            RandomGenerator random) {
         this.config = config;
         this.memory = memory;
         this.shard = shard;
+        this.hasLease = hasLease;
         this.clock = clock;
         this.random = random;
     }
@@ -47,32 +56,40 @@ final class ShardCoordinators {
 
     /**
      * Adds this shard's groups to {@code groups}, one partition per turn of the loop. Fails if a partition that this broker
-     * leads is still loading, since the listing would be incomplete.
+     * leads is still loading or unconfirmed, since the listing would be incomplete.
      */
     void listGroups(List<GroupListing.Entry> groups, Consumer<GroupError> callback) {
-        listNextPartition(List.copyOf(coordinators.values()).iterator(), groups, callback);
+        listNextPartition(
+                List.copyOf(coordinators.values()).iterator(),
+                shard.getLoop().getClock().getMonotonicNanos(),
+                groups,
+                callback);
     }
 
     private void listNextPartition(
-            Iterator<GroupCoordinator> remaining, List<GroupListing.Entry> groups, Consumer<GroupError> callback) {
+            Iterator<GroupCoordinator> remaining,
+            long arrivalNanos,
+            List<GroupListing.Entry> groups,
+            Consumer<GroupError> callback) {
         if (!remaining.hasNext()) {
             callback.accept(GroupError.NONE);
             return;
         }
-        Runnable nextStep =
-                () -> shard.getLoop().scheduleNanos(0, () -> listNextPartition(remaining, groups, callback));
         remaining
                 .next()
-                .serveRequest(
-                        leader -> {
-                            groups.addAll(leader.groups().listGroups());
-                            nextStep.run();
-                        },
-                        error -> {
-                            if (error == GroupError.COORDINATOR_LOAD_IN_PROGRESS) {
-                                callback.accept(error);
+                .<GroupListing>answerRequest(
+                        arrivalNanos,
+                        (leader, answer) -> answer.accept(new GroupListing(
+                                GroupError.NONE, leader.groups().listGroups())),
+                        error -> new GroupListing(error, List.of()),
+                        listing -> {
+                            if (listing.error() == GroupError.NONE || listing.error() == GroupError.NOT_COORDINATOR) {
+                                groups.addAll(listing.groups());
+                                shard.getLoop()
+                                        .scheduleNanos(
+                                                0, () -> listNextPartition(remaining, arrivalNanos, groups, callback));
                             } else {
-                                nextStep.run();
+                                callback.accept(listing.error());
                             }
                         });
     }
@@ -85,7 +102,8 @@ final class ShardCoordinators {
 
     private void addReplica(Partition partition) {
         if (partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            GroupCoordinator coordinator = new GroupCoordinator(config, memory, shard, partition, clock, random);
+            GroupCoordinator coordinator =
+                    new GroupCoordinator(config, memory, shard, hasLease, partition, clock, random);
             coordinators.put(partition.getId(), coordinator);
             coordinator.start(() -> coordinators.remove(partition.getId(), coordinator));
         }

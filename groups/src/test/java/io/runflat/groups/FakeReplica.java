@@ -54,7 +54,7 @@ final class FakeReplica extends InMemoryPartition {
     }
 
     @Override
-    public boolean confirmLeadershipAfter(long timeNanos) {
+    public boolean isLeadershipConfirmed() {
         return isLeader() && info.leaderEpoch() == log.getInfo().leaderEpoch();
     }
 

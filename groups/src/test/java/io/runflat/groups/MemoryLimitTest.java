@@ -68,6 +68,29 @@ class MemoryLimitTest {
     }
 
     @Test
+    void acceptsUpdatesAtTheLimitBesideANewPartitionAndWithLongerMetadata() {
+        cluster.commitOffset(ORDERS_0, 1);
+        commitLargeOffsets(1_100, false);
+        int index = 2_000;
+        while (cluster.awaitResult(startCommit("other-0", index, "")).error() == GroupError.NONE) {
+            index++;
+        }
+        var offset = new CommittedOffset(2, -1, LARGE_METADATA);
+        var request = new CommitRequest(
+                GroupCluster.GROUP_ID,
+                MemberIdentity.NONE,
+                -1,
+                -1,
+                new TreeMap<>(Map.of(ORDERS_0, offset, ORDERS_1, offset)));
+
+        var errors = cluster.awaitResult(cluster.startCommit(request));
+
+        assertThat(errors.getError(ORDERS_0)).isEqualTo(GroupError.NONE);
+        assertThat(errors.getError(ORDERS_1)).isEqualTo(GroupError.MESSAGE_TOO_LARGE);
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 2L));
+    }
+
+    @Test
     void refusesAssignmentWhoseStoredCopyDoesNotFit() {
         completeRebalance(member);
         commitLargeOffsets(1_000, true);

@@ -153,6 +153,34 @@ class OffsetsTest {
         assertThat(cluster.fetchOffsets()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retainsAnOldOffsetForTheRetentionTimeAfterItsLastSubscriberLeaves(boolean groupBecomesEmpty) {
+        TestMember auditMember = new TestMember(cluster);
+        auditMember.metadata = TestMember.encodeSubscription("audit");
+        completeRebalance(member, auditMember);
+        auditMember.commitOffset(AUDIT_0, 6);
+        for (long elapsedMs = 0; elapsedMs < 2 * RETENTION_MS; elapsedMs += 1_000) {
+            auditMember.sendHeartbeat();
+            member.sendHeartbeatsForMs(1_000);
+        }
+
+        auditMember.leaveGroup();
+        if (groupBecomesEmpty) {
+            member.leaveGroup();
+            member.memberId = "";
+        }
+        completeRebalance(member);
+        cluster.moveCoordinator(1);
+        member.sendHeartbeatsForMs(RETENTION_MS - 2 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(AUDIT_0);
+
+        // A rebalance that gives up no topic does not start the retention again.
+        completeRebalance(member);
+        member.sendHeartbeatsForMs(4 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
     @Test
     void retainsSubscribedOffsetsUntilGroupHasBeenEmptyForRetentionTime() {
         completeRebalance(member);

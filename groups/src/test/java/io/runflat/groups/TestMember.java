@@ -36,7 +36,6 @@ final class TestMember {
     int sessionTimeoutMs = SESSION_TIMEOUT_MS;
     int rebalanceTimeoutMs = REBALANCE_TIMEOUT_MS;
     boolean memberIdRequired;
-    boolean retriesPromptly;
     boolean skipAssignmentSupported = true;
     JoinResult lastJoin;
 
@@ -84,13 +83,7 @@ final class TestMember {
         MemberProfile profile =
                 new MemberProfile(clientId, "/10.0.0.1", sessionTimeoutMs, rebalanceTimeoutMs, protocols);
         JoinRequest request = new JoinRequest(
-                GROUP_ID,
-                getIdentity(),
-                protocolType,
-                profile,
-                memberIdRequired,
-                retriesPromptly,
-                skipAssignmentSupported);
+                GROUP_ID, getIdentity(), protocolType, profile, memberIdRequired, skipAssignmentSupported);
         return startCall(callback -> cluster.getLeader().joinGroup(request, result -> {
             memberId = result.memberId();
             generation = result.generation();

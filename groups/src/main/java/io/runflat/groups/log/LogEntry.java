@@ -32,7 +32,11 @@ public sealed interface LogEntry {
         String groupId();
     }
 
-    /** A completed generation: either stable, or without members since {@code timestampMs}. */
+    /**
+     * A completed generation, either stable or without members.
+     *
+     * @param timestampMs no earlier than the last time at which the group became empty or gave up a topic
+     */
     @WireTag(1)
     record Membership(
             String groupId,

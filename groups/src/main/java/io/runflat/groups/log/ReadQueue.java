@@ -39,6 +39,12 @@ public final class ReadQueue {
         schedulePoll(0);
     }
 
+    /** Like {@link #addRead}, for a request of {@code arrivalNanos} that waits for no write. */
+    public void addConfirmation(long arrivalNanos, Consumer<GroupError> callback) {
+        reads.add(new Read(arrivalNanos, 0, callback));
+        schedulePoll(0);
+    }
+
     private void schedulePoll(long delayMs) {
         if (!pollScheduled) {
             pollScheduled = true;

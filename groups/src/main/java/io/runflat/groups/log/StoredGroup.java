@@ -55,6 +55,10 @@ public final class StoredGroup {
         return offsetSnapshot;
     }
 
+    public boolean hasOffset(PartitionId partitionId) {
+        return offsets.containsKey(partitionId);
+    }
+
     public boolean isUnused() {
         return offsets.isEmpty() && membership.members().isEmpty();
     }

@@ -117,6 +117,11 @@ public final class Group {
                 : _ -> true;
     }
 
+    /** No offset's retention starts before this time. See {@link Membership#timestampMs}. */
+    public long getRetentionStartMs() {
+        return rebalancer.getRetentionStartMs();
+    }
+
     public GroupDescription createDescription() {
         boolean stable = getState() == GroupState.STABLE;
         String protocolName = stable ? rebalancer.getProtocolName() : "";

@@ -38,11 +38,7 @@ final class JoinProcessor {
             callback.accept(JoinResult.createFailure(GroupError.GROUP_MAX_SIZE_REACHED, ""));
         } else if (!isCompatible(request)) {
             callback.accept(JoinResult.createFailure(GroupError.INCONSISTENT_GROUP_PROTOCOL, memberId));
-        } else if (known == null && deferJoin(request)) {
-            // After any other retriable error, the client would send its next join without checking the connection.
-            callback.accept(JoinResult.createFailure(GroupError.NOT_COORDINATOR, memberId));
         } else if (memberId.isEmpty() && instanceId != null) {
-            rebalancer.getPendingIds().removeId(getPendingId(instanceId));
             joinStaticMember(request, instanceId, known, callback);
         } else if (memberId.isEmpty()) {
             joinWithoutId(request, callback);
@@ -54,25 +50,6 @@ final class JoinProcessor {
             callback.accept(JoinResult.createFailure(members.getIdentityError(identity), memberId));
         }
         rebalancer.advanceState();
-    }
-
-    /**
-     * Defers the join of a new member, so that it has no request in flight during the initial delay. If the coordinator
-     * fell silent during a held join, the client would wait for its whole rebalance timeout, which is 5 minutes by
-     * default.
-     */
-    private boolean deferJoin(JoinRequest request) {
-        String memberId = request.member().memberId();
-        String instanceId = request.member().instanceId();
-        boolean isNewMember = instanceId == null ? rebalancer.getPendingIds().containsId(memberId) : memberId.isEmpty();
-        return request.retriesPromptly()
-                && isNewMember
-                && rebalancer.deferJoin(instanceId == null ? memberId : getPendingId(instanceId), request.profile());
-    }
-
-    /** Has a bounded length. A collision only ends the join phase early, which costs one more rebalance. */
-    private static String getPendingId(String instanceId) {
-        return "instance-" + instanceId.hashCode();
     }
 
     /** During a rebalance only the members that have joined count, so that a group can shrink to a lowered limit. */

@@ -77,13 +77,8 @@ final class Member {
         return profile.protocols().stream().map(GroupProtocol::name).distinct().toList();
     }
 
-    /** Returns no bytes if the member does not support {@code protocolName}. */
     byte[] getMetadata(String protocolName) {
-        return profile.protocols().stream()
-                .filter(protocol -> protocol.name().equals(protocolName))
-                .map(GroupProtocol::metadata)
-                .findFirst()
-                .orElse(NO_BYTES);
+        return profile.getMetadata(protocolName);
     }
 
     boolean hasSameProtocols(List<GroupProtocol> protocols) {

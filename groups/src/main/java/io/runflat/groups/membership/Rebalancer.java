@@ -34,9 +34,6 @@ final class Rebalancer {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
     private static final long WRITE_RETRY_DELAY_MS = 1_000;
 
-    /** Covers the retry backoff of the clients whose joins were deferred. */
-    private static final long DEFERRED_JOIN_TIMEOUT_MS = 1_000;
-
     private final String groupId;
     private final GroupContext context;
     private final Runnable onUnused;
@@ -60,6 +57,9 @@ final class Rebalancer {
     /** The estimated heap that the last written membership takes in the store. */
     private long writtenBytes;
 
+    /** The last membership whose write has started. */
+    private Membership lastMembership;
+
     /** Continues from {@code stored}, with a fresh session for each member. */
     Rebalancer(Membership stored, GroupContext context, Runnable onUnused) {
         this.groupId = stored.groupId();
@@ -72,6 +72,7 @@ final class Rebalancer {
         this.protocolType = stored.protocolType();
         this.protocolName = stored.protocolName();
         this.leaderId = stored.leaderId();
+        this.lastMembership = stored;
         this.writtenBytes = HeapEstimates.estimateMembership(stored);
         this.memory = context.memory().reserveBytes(estimateHeapBytes());
         for (StoredMember member : stored.members()) {
@@ -105,6 +106,11 @@ final class Rebalancer {
 
     String getLeaderId() {
         return leaderId;
+    }
+
+    /** See {@link Membership#timestampMs}. */
+    long getRetentionStartMs() {
+        return lastMembership.timestampMs();
     }
 
     boolean isCurrent(GroupState expectedState, int expectedGeneration) {
@@ -142,21 +148,6 @@ final class Rebalancer {
 
     /** Starts the join phase unless it is in progress. */
     void prepareRebalance(String reason) {
-        prepareRebalance(reason, members.getMaxRebalanceTimeoutMs());
-    }
-
-    /** Returns false unless the initial delay is running or starts now. The join then counts for that delay. */
-    boolean deferJoin(String pendingId, MemberProfile profile) {
-        if (context.config().initialRebalanceDelayMs() == 0 || (state != GroupState.EMPTY && !inInitialDelay)) {
-            return false;
-        }
-        CodeProbes.recordHit("groups.join_deferred");
-        joinedDuringDelay |= pendingIds.deferId(pendingId, profile.sessionTimeoutMs());
-        prepareRebalance("a member is about to join", profile.rebalanceTimeoutMs());
-        return true;
-    }
-
-    private void prepareRebalance(String reason, int rebalanceTimeoutMs) {
         if (state == GroupState.PREPARING_REBALANCE) {
             return;
         }
@@ -164,6 +155,7 @@ final class Rebalancer {
         failSyncs(GroupError.REBALANCE_IN_PROGRESS);
         inInitialDelay = state == GroupState.EMPTY;
         state = GroupState.PREPARING_REBALANCE;
+        int rebalanceTimeoutMs = members.getMaxRebalanceTimeoutMs();
         if (inInitialDelay) {
             scheduleInitialDelay(rebalanceTimeoutMs);
         } else {
@@ -219,14 +211,18 @@ final class Rebalancer {
     void writeMembership(Consumer<GroupError> callback) {
         List<StoredMember> stored =
                 members.getAll().stream().map(Member::toStoredMember).toList();
-        long nowMs = context.clock().estimateWriteTimeMs();
+        boolean keepsTopics =
+                !stored.isEmpty() && Subscriptions.includesTopicsOf(members.getAll(), protocolName, lastMembership);
+        long timestampMs =
+                keepsTopics ? lastMembership.timestampMs() : context.clock().estimateWriteTimeMs();
         Membership membership =
-                new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, nowMs);
+                new Membership(groupId, generation, protocolType, protocolName, leaderId, stored, timestampMs);
         long heapBytes = HeapEstimates.estimateMembership(membership);
         if (!stored.isEmpty() && !context.memory().admitGrowth(heapBytes - writtenBytes, false)) {
             context.loop().execute(() -> callback.accept(GroupError.MESSAGE_TOO_LARGE));
             return;
         }
+        lastMembership = membership;
         GroupMemory.Reservation growth = context.memory().reserveBytes(Math.max(heapBytes - writtenBytes, 0));
         context.writer().writeChange(membership, error -> {
             growth.releaseBytes();
@@ -289,20 +285,6 @@ final class Rebalancer {
         phaseTimeout.scheduleTask(delayMs, () -> {
             if (joinedDuringDelay && remainingMs > delayMs) {
                 scheduleInitialDelay(remainingMs - delayMs);
-            } else if (pendingIds.hasDeferredIds()) {
-                inInitialDelay = false;
-                awaitDeferredJoins();
-            } else {
-                completeJoinPhase();
-            }
-        });
-    }
-
-    /** Without a member the phase stays open, or a client that polls rarely would start another delay each time. */
-    private void awaitDeferredJoins() {
-        phaseTimeout.scheduleTask(DEFERRED_JOIN_TIMEOUT_MS, () -> {
-            if (members.isEmpty() && pendingIds.hasDeferredIds()) {
-                awaitDeferredJoins();
             } else {
                 completeJoinPhase();
             }

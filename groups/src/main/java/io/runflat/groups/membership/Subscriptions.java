@@ -1,12 +1,17 @@
 package io.runflat.groups.membership;
 
+import io.runflat.groups.log.LogEntry.Membership;
+import io.runflat.groups.log.LogEntry.StoredMember;
+import io.runflat.groups.model.MemberProfile;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads topic names from the metadata of consumers. Every version starts with a version number and the topic array. */
 final class Subscriptions {
@@ -14,10 +19,24 @@ final class Subscriptions {
 
     /** Matches the topics that any member subscribes to, or every topic if some metadata is malformed. */
     static Predicate<String> parseTopicFilter(Collection<Member> members, String protocolName) {
+        Set<String> topicNames =
+                parseTopicNames(members.stream().map(Member::getProfile).toList(), protocolName);
+        return topicNames == null ? _ -> true : topicNames::contains;
+    }
+
+    /** Returns whether {@code members} subscribe to every topic that the members of {@code previous} did. */
+    static boolean includesTopicsOf(Collection<Member> members, String protocolName, Membership previous) {
+        Set<String> previousNames = parseTopicNames(
+                previous.members().stream().map(StoredMember::profile).toList(), previous.protocolName());
+        return previousNames != null && previousNames.stream().allMatch(parseTopicFilter(members, protocolName));
+    }
+
+    /** Returns null if some metadata is malformed. */
+    private static @Nullable Set<String> parseTopicNames(List<MemberProfile> profiles, String protocolName) {
         Set<String> topicNames = new HashSet<>();
         try {
-            for (Member member : members) {
-                ByteBuffer metadata = ByteBuffer.wrap(member.getMetadata(protocolName));
+            for (MemberProfile profile : profiles) {
+                ByteBuffer metadata = ByteBuffer.wrap(profile.getMetadata(protocolName));
                 metadata.getShort();
                 for (int remaining = metadata.getInt(); remaining > 0; remaining--) {
                     byte[] name = new byte[Short.toUnsignedInt(metadata.getShort())];
@@ -26,8 +45,8 @@ final class Subscriptions {
                 }
             }
         } catch (BufferUnderflowException _) {
-            return _ -> true;
+            return null;
         }
-        return topicNames::contains;
+        return topicNames;
     }
 }

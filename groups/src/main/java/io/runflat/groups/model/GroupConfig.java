@@ -36,7 +36,7 @@ public record GroupConfig(
             600_000,
             5_000,
             4_096,
-            250,
+            0,
             6_000,
             1_800_000,
             Integer.MAX_VALUE,

@@ -48,6 +48,11 @@ public final class GroupMemory {
         return reservation;
     }
 
+    /** New values of existing offsets may have longer metadata, for which they get a quarter above the limit. */
+    public boolean admitUpdate(long growthBytes) {
+        return growthBytes <= 0 || usedBytes.get() + growthBytes - limitBytes <= limitBytes / 4;
+    }
+
     /** New groups leave the last quarter to the existing ones. A request that adds nothing is always admitted. */
     public boolean admitGrowth(long growthBytes, boolean createsGroup) {
         if (growthBytes <= 0 || usedBytes.get() + growthBytes <= (createsGroup ? limitBytes / 4 * 3 : limitBytes)) {

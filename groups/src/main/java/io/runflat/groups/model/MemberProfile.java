@@ -12,4 +12,13 @@ public record MemberProfile(
         String clientHost,
         int sessionTimeoutMs,
         int rebalanceTimeoutMs,
-        List<GroupProtocol> protocols) {}
+        List<GroupProtocol> protocols) {
+    /** Returns no bytes if the member does not support {@code protocolName}. */
+    public byte[] getMetadata(String protocolName) {
+        return protocols.stream()
+                .filter(protocol -> protocol.name().equals(protocolName))
+                .map(GroupProtocol::metadata)
+                .findFirst()
+                .orElseGet(() -> new byte[0]);
+    }
+}

@@ -16,7 +16,6 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.metadata.security.AclOperation;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -105,8 +104,6 @@ final class MembershipApis implements ApiFamily {
                 request.protocolType(),
                 profile,
                 version >= FIRST_JOIN_VERSION_WITH_REQUIRED_ID,
-                // librdkafka would repeat the join only after a second.
-                context.getClientSoftware() == ClientSoftware.JAVA,
                 version >= FIRST_JOIN_VERSION_WITH_SKIP_ASSIGNMENT);
         HeldRequest held = HeldRequest.holdRequest(context);
         coordinators.joinGroup(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.GroupError;
+import io.runflat.kafka.protocol.ClientSoftware;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -76,6 +77,19 @@ class MembershipApisTest {
         assertThat(describeGroup(version).groupState()).isEqualTo("Dead");
         assertThat(Errors.forCode(describeGroup(version).errorCode()))
                 .isEqualTo(version < 6 ? Errors.NONE : Errors.GROUP_ID_NOT_FOUND);
+    }
+
+    /** Java 2.8.0 discards its member ID after any retriable error, so it would never get past one. */
+    @ParameterizedTest
+    @EnumSource
+    void holdsTheFirstJoinOfEveryClientDuringTheInitialDelay(ClientSoftware software) {
+        client.software = software;
+        String memberId = joinGroup(createJoin(), 7).memberId();
+
+        JoinGroupResponseData join = joinGroup(createJoin().setMemberId(memberId), 7);
+
+        assertThat(Errors.forCode(join.errorCode())).isEqualTo(Errors.NONE);
+        assertThat(join.generationId()).isEqualTo(1);
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -25,6 +26,7 @@ final class WireClient {
 
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
+    ClientSoftware software = ClientSoftware.OTHER;
 
     WireClient(GroupCluster cluster, int brokerId) {
         this.cluster = cluster;
@@ -71,6 +73,11 @@ final class WireClient {
         @Override
         public String getClientId() {
             return "client";
+        }
+
+        @Override
+        public ClientSoftware getClientSoftware() {
+            return software;
         }
 
         @Override
