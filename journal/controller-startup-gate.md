@@ -19,7 +19,7 @@ Recovery already scans the log, so a member can report its status before Ratis r
 
 The decision table is in `StartupGate`.
 
-- **One of three down.** A good disk with a dead peer looks exactly like an old disk whose dead peer holds the missing entries. Only brokers can tell them apart. The gate waits for one broker, then 3 s for the rest. Without any broker nobody needs a controller, so waiting costs nothing.
+- **One of three down.** A good disk with a dead peer looks exactly like an old disk whose dead peer holds the missing entries. Only brokers can tell them apart. The gate waits for [half of the brokers](bug-suspected-6-old-controller-disk.md), then 3 s for the rest. Without any broker nobody needs a controller, so waiting costs nothing.
 - **Term margin.** In that case the lost disk may have voted for the unreachable peer in terms that nobody else saw. The gate skips 100 terms, so that a peer which was only partitioned does not share a term with the new leader. This is a margin, not a proof.
 - **The delay starts when a majority answers,** not at process start. Otherwise a member that has waited alone would fall back in the milliseconds between two peers' first answers.
 - **Known loss is stricter than possible loss.** Wiped plus down never falls back to witnesses. The `identity` file is written only after catching up, so a restart in the middle does not turn a wiped member into an ordinary one.

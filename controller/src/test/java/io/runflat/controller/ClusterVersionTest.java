@@ -67,6 +67,13 @@ class ClusterVersionTest {
     }
 
     @Test
+    void staysWhileAnUpgradedControllerAnswersAtTheAddressOfAnOldOne() {
+        cluster.configuredVoters.put(TestCluster.SECOND_CONTROLLER, TestCluster.VOTERS.get(1003));
+
+        assertVersionStays();
+    }
+
+    @Test
     void stoppedBrokerKeepsTheVersionAndGetsNoSubstitute() {
         PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
         cluster.crashBroker(3);

@@ -6,6 +6,8 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.protocol.ControllerServices;
+import io.runflat.controller.protocol.ControllerStatus;
+import io.runflat.controller.protocol.Heartbeat;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
@@ -16,6 +18,7 @@ import io.runflat.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -133,8 +136,8 @@ public final class ClusterVersionControl {
         @Override
         public void onConnected() {
             if (probe != null && probe.getProtocolVersion() >= ClusterVersion.LATEST) {
-                remainingNodes.remove();
-                probeNextNode();
+                // A broker answers any message.
+                ControllerServices.sendMessage(probe, Heartbeat.CODEC, new Heartbeat(0, 0, null, 0));
             } else {
                 abortRound();
             }
@@ -142,7 +145,23 @@ public final class ClusterVersionControl {
 
         @Override
         public void onMessage(ByteBuf message) {
-            // The probe sends no request, and needs only the handshake.
+            if (isAnswerFrom(remainingNodes.element(), message)) {
+                remainingNodes.remove();
+                probeNextNode();
+            } else {
+                abortRound();
+            }
+        }
+
+        /** Another node may have taken over the address. */
+        private boolean isAnswerFrom(Node node, ByteBuf message) {
+            if (node.serviceName().equals(ControllerServices.HEARTBEATS)) {
+                return Objects.equals(ControllerStatus.CODEC.decode(message).nodeId(), node.nodeId());
+            }
+            MetadataRecord.Broker registration = state.findRegistration(node.nodeId());
+            return registration != null
+                    && message.readableBytes() == Long.BYTES
+                    && message.readLong() == registration.incarnationId();
         }
 
         @Override

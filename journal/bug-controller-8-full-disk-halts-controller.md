@@ -1,0 +1,13 @@
+# The active controller halted when its disk filled
+
+A tester (a model) filled the leader's disk under load. In 5 of 17 fills the process exited.
+
+**Cause.** Ratis closes its log after a failed write, and its other threads then throw. The process-wide handler took that for a violated invariant.
+
+**Fix.** Ratis's threads are in a group that reports to the member's `FailureReporter`, which ignores failures of a member that is stopping.
+
+With only that, the tester's script met a hang in its 17th fill: Ratis's updater thread failed on the closed log while the supervisor waited for it, and spun (RATIS-2731). `RatisShutdown` now lets the updater finish or fail first, and ends the process if closing takes 30 s.
+
+**Tests.** `QuorumWriteFailureTest.exceptionOnRatisThreadEndsNoProcessWhileMemberLeavesWithFullDisk` and `rejoinsAfterDiskFilledWhileCommittedEntriesWereNotApplied`.
+
+**Cost.** None known.
