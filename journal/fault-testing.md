@@ -374,7 +374,7 @@ epoch is current. On one machine, eight consumers that refresh metadata every 4 
 **One Java history reported `UNAVAILABLE`:** its group had read everything, but 493 records stayed uncommitted for 120 s. All nodes had lost power as its load ended. The coordinator completed nine
 rebalances of that group meanwhile, and a query after the run found its committed offsets at the log end in all 24 partitions. So the last commit was stored, and its response was lost.
 The generator's `GroupMember` commits only positions that it has read since its assignment. After the rebalance it resumed at the end, read nothing, and never repeated that commit.
-**That fault of the generator is not fixed, and the run was not repeated.**
+A member now repeats the commit at which it resumed, if its group has received every record below it (`ReadChecker.getPosition`). **The run was not repeated on separate machines.**
 
 ### Rolling upgrades
 

@@ -6,6 +6,7 @@ import static io.runflat.workload.history.ViolationKind.OFFSET_REWIND;
 
 import java.nio.ByteBuffer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the records that one consumer receives. Owned by that consumer's thread. */
@@ -45,9 +46,18 @@ public final class ReadChecker {
         committedAtAssignment[partition] = progress.getCommittedOffset(partition);
     }
 
-    /** Returns the offset after the last record of the current assignment, or a negative value if there is none. */
-    public long getPosition(int partition) {
-        return positions[partition];
+    /**
+     * Returns the offset to commit, or a negative value if there is none. A reader that has no record since its assignment
+     * repeats the commit at which it resumed, because the response to that one may have been lost. It never commits beyond
+     * the records that its group has received.
+     */
+    public long getPosition(int partition, LongSupplier resumeOffsetSource) {
+        long deliveredEnd = progress.getDeliveredEnd(partition);
+        if (positions[partition] != NEWLY_ASSIGNED || progress.getCommittedOffset(partition) >= deliveredEnd) {
+            return positions[partition];
+        }
+        long resumeOffset = resumeOffsetSource.getAsLong();
+        return resumeOffset <= deliveredEnd ? resumeOffset : NEWLY_ASSIGNED;
     }
 
     /** Returns whether the record is valid and was delivered to this reader's group for the first time. */

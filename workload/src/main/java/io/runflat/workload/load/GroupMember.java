@@ -14,6 +14,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** One consumer of a tail group: it times each record's first delivery and commits once a second. */
 final class GroupMember implements ConsumerRebalanceListener {
@@ -95,10 +96,22 @@ final class GroupMember implements ConsumerRebalanceListener {
                 partition, RecordFormat.getSendTimeNs(value), context.clock().getNowNs());
     }
 
+    /** Returns -1 while the client has not fetched the committed offset. */
+    private long findResumeOffset(TopicPartition partition) {
+        try {
+            return consumer.client.position(partition, Duration.ZERO);
+        } catch (TimeoutException _) {
+            return -1;
+        } catch (KafkaException e) {
+            context.clients().recordError("position", e);
+            return -1;
+        }
+    }
+
     private void commitPositions() {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         for (TopicPartition partition : consumer.client.assignment()) {
-            long position = consumer.checker.getPosition(partition.partition());
+            long position = consumer.checker.getPosition(partition.partition(), () -> findResumeOffset(partition));
             if (position > group.getCommittedOffset(partition.partition())) {
                 offsets.put(partition, new OffsetAndMetadata(position));
             }

@@ -266,6 +266,15 @@ class HistoryCheckTest {
     }
 
     @Test
+    void repeatsACommitWhoseResponseWasLostButNeverCommitsAnUndeliveredRecord() {
+        ReadChecker nextOwner = reassignPartition(sendRecords(3), 1);
+
+        assertThat(nextOwner.getPosition(0, () -> 3)).isEqualTo(3);
+        assertThat(nextOwner.getPosition(0, () -> 4)).isNegative();
+        assertThat(nextOwner.getPosition(0, () -> -1)).isNegative();
+    }
+
+    @Test
     void detectsAGroupThatResumesBelowItsCommit() {
         List<ByteBuffer> log = sendRecords(2);
         reassignPartition(log, 1).checkRecord(0, 0, KEY, log.get(0));
