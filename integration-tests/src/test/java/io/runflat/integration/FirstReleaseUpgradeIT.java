@@ -8,7 +8,13 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 class FirstReleaseUpgradeIT extends RollingUpgradeIT {
     static final String FIRST_LAUNCHER_PROPERTY = "runflat.first.launcher";
 
-    FirstReleaseUpgradeIT() {
-        super(FIRST_LAUNCHER_PROPERTY, ClusterVersion.INITIAL);
+    @Override
+    String getLauncherProperty() {
+        return FIRST_LAUNCHER_PROPERTY;
+    }
+
+    @Override
+    int getPreviousClusterVersion() {
+        return ClusterVersion.INITIAL;
     }
 }

@@ -51,8 +51,7 @@ class RollingUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    private final RunflatLauncher previous;
-    private final int previousClusterVersion;
+    private final RunflatLauncher previous = new RunflatLauncher(Path.of(System.getProperty(getLauncherProperty())));
     private final RunflatLauncher current = RunflatLauncher.findLauncher();
     private final List<Path> historyFiles = new ArrayList<>();
     private ClusterOptions options;
@@ -60,13 +59,12 @@ class RollingUpgradeIT {
     private OperatorCommands commands;
     private int stepCount;
 
-    RollingUpgradeIT() {
-        this(PREVIOUS_LAUNCHER_PROPERTY, ClusterVersion.LATEST - 1);
+    String getLauncherProperty() {
+        return PREVIOUS_LAUNCHER_PROPERTY;
     }
 
-    RollingUpgradeIT(String launcherProperty, int previousClusterVersion) {
-        this.previous = new RunflatLauncher(Path.of(System.getProperty(launcherProperty)));
-        this.previousClusterVersion = previousClusterVersion;
+    int getPreviousClusterVersion() {
+        return ClusterVersion.LATEST - 1;
     }
 
     @BeforeEach
@@ -90,7 +88,7 @@ class RollingUpgradeIT {
         runUnderLoad(() -> {
             restartNodes(cluster.getControllerIds(), current);
             restartNodes(List.of(1, 2, 3), current);
-            assertClusterVersion(previousClusterVersion);
+            assertClusterVersion(getPreviousClusterVersion());
             restartNodes(List.of(4), current);
             assertClusterVersion(ClusterVersion.LATEST);
             replaceDisk(1, current);
@@ -126,7 +124,7 @@ class RollingUpgradeIT {
             replaceDisk(1, previous);
             restartNodes(controllerIds.subList(0, 1), previous);
             restartNodes(List.of(1, 3, 4), current);
-            assertClusterVersion(previousClusterVersion);
+            assertClusterVersion(getPreviousClusterVersion());
             restartNodes(List.of(controllerIds.getFirst(), controllerIds.getLast()), current);
             assertClusterVersion(ClusterVersion.LATEST);
         });

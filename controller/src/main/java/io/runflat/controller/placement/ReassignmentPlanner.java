@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the reassignments that drain a broker or balance the replica counts. A plan depends only on the image, and
@@ -59,6 +60,7 @@ public final class ReassignmentPlanner {
 
     private final int width;
     private final BrokerRing ring;
+    private final Map<Integer, @Nullable String> racks = new HashMap<>();
     private final Map<Integer, Integer> ringIndexes = new HashMap<>();
     private final Map<Integer, BitSet[]> peersByReplicationFactor = new HashMap<>();
 
@@ -71,6 +73,7 @@ public final class ReassignmentPlanner {
     private ReassignmentPlanner(ClusterImage image, int width, IntPredicate isExcluded) {
 
         this.width = width;
+        image.brokers().forEach((brokerId, broker) -> racks.put(brokerId, broker.rack()));
         this.ring = new BrokerRing(image.brokers().values().stream()
                 .filter(broker ->
                         !isExcluded.test(broker.id()) && !image.overrides().isCordoned(broker.id()))
@@ -302,12 +305,14 @@ public final class ReassignmentPlanner {
         BitSet[] peers = peersByReplicationFactor.computeIfAbsent(
                 partition.replicas().size(), factor -> ring.computePeers(width, factor));
         int candidateIndex = Objects.requireNonNull(ringIndexes.get(candidateId));
+        String rack = racks.get(candidateId);
         int penalty = 0;
         for (int brokerId : partition.targetReplicas()) {
             Integer index = ringIndexes.get(brokerId);
-            if (brokerId != sourceId && index != null) {
-                penalty += ring.haveSameRack(index, candidateIndex) ? RACK_PENALTY : 0;
-                penalty += peers[index].get(candidateIndex) ? 0 : 1;
+            if (brokerId != sourceId) {
+                // The ring lacks the cordoned brokers, whose replicas still occupy their racks.
+                penalty += rack != null && rack.equals(racks.get(brokerId)) ? RACK_PENALTY : 0;
+                penalty += index == null || peers[index].get(candidateIndex) ? 0 : 1;
             }
         }
         return penalty;

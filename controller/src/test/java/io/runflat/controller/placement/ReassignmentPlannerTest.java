@@ -73,6 +73,17 @@ class ReassignmentPlannerTest {
     }
 
     @Test
+    void drainAvoidsTheRackOfAReplicaOnAnotherCordonedBroker() {
+        createCluster(6, 48);
+        state.applyRecord(new MetadataRecord.BrokerConfig(1, Map.of("cordoned.log.dirs", "*")));
+
+        applyMoves(ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0));
+
+        assertThat(countReplicas(0)).isZero();
+        assertRacksAreDistinct();
+    }
+
+    @Test
     void drainIsRefusedWithoutADestination() {
         createCluster(3, 1);
 

@@ -1,6 +1,7 @@
 package io.runflat.replication.leader;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class FollowerStreams {
     private final OutboundStream.Listener listener;
     private final int leaderEpoch;
+
+    /** The first epoch of a partition is not 0 once the cluster has deleted a topic. */
+    private final boolean isFirstLeader;
+
     private final ReplicaState replica;
     private final PartitionLog log;
     private final ReplicaSet replicaSet;
@@ -26,6 +31,7 @@ final class FollowerStreams {
         this.senders = senders;
         this.listener = listener;
         this.leaderEpoch = replica.getInfo().leaderEpoch();
+        this.isFirstLeader = replica.getLog().getEndPosition().equals(LogPosition.EMPTY);
         this.replica = replica;
         this.log = replica.getLog();
         this.replicaSet = replicaSet;
@@ -161,7 +167,7 @@ final class FollowerStreams {
     }
 
     private long getSubscriptionTimeoutMs() {
-        boolean isNewPartition = leaderEpoch == 0 && log.getEndOffset() == 0;
+        boolean isNewPartition = isFirstLeader && log.getEndOffset() == 0;
         return isNewPartition ? LagDetector.CREATION_TIMEOUT_MS : LagDetector.SUBSCRIPTION_TIMEOUT_MS;
     }
 

@@ -157,11 +157,12 @@ final class ShardLogs {
                                 .getEndPosition()));
     }
 
-    /** Selects the directory with the fewest logs, so a replaced disk gets about as many as it had. */
+    /** Selects the healthiest directory, as the controller assumes, and then the one with the fewest logs, so a replaced disk gets about as many as it had. */
     private Optional<DataDirectory> chooseDirectory() {
         return directories.stream()
                 .filter(directory -> directory.getHealth() != DirectoryHealth.FAILED)
-                .min(Comparator.comparingInt(
-                        directory -> directory.getLogStore(shardIndex).getLogs().size()));
+                .min(Comparator.comparing(DataDirectory::getHealth)
+                        .thenComparingInt(directory ->
+                                directory.getLogStore(shardIndex).getLogs().size()));
     }
 }

@@ -1,0 +1,47 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.TopicId;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NewReplicaTest {
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void followerHasTenSecondsToSubscribeWhateverTheFirstLeaderEpoch() {
+        cluster.topicId = new TopicId(2, 2);
+        cluster.leaderEpoch = 7;
+        cluster.publishImage(1, 2);
+
+        cluster.scheduler.runForMs(9_000);
+        assertThat(cluster.proposals).isEmpty();
+        cluster.scheduler.runForMs(2_000);
+        assertThat(cluster.proposals).first().extracting(Proposal::isr).isEqualTo(List.of(1, 2));
+    }
+
+    @Test
+    void goesToAHealthyDirectory() {
+        TestBroker fourth = cluster.getBroker(4);
+        fourth.crash();
+        fourth.hasSecondDirectory = true;
+        fourth.start();
+        cluster.publishImage();
+        fourth.setDiskStalled(true);
+        var store = fourth.directory.getLogStore(0);
+        var log = store.createLog(TestCluster.PARTITION_ID);
+        log.appendMarker(0);
+        store.deleteLog(log);
+        cluster.waitUntil(() -> fourth.directory.getHealth() == DirectoryHealth.DEGRADED);
+
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.unadmittedReplicas = List.of(4);
+        cluster.publishImage();
+
+        assertThat(fourth.secondDirectory.getLogStore(0).findLog(TestCluster.PARTITION_ID))
+                .isNotNull();
+    }
+}
