@@ -6,7 +6,7 @@
 
 **Cause.** A batch that waited for its append was copied to the heap, and its frame and the charge were then released. Only the limit of 32 MiB per connection applied.
 
-**Fix.** The append's callback makes the copy. For clients it is direct memory in the `requests` pool (`HeldBatchMemory`). Connections with held batches stop being read at half of the pool, so that others keep pipelining. At twice the pool no large request is admitted, and reads shrink to 64 KiB while the pool is exhausted. Refusing batches instead would reorder those without a producer ID; keeping the frame would pin a whole read buffer for a small batch.
+**Fix.** The append's callback makes the copy. For clients it is direct memory in the `requests` pool (`HeldBatchMemory`). A forwarded batch stays charged until its result. Connections with held batches stop being read at half of the pool, so that others keep pipelining. At twice the pool no large request is admitted, and reads shrink to 64 KiB while the pool is exhausted. Refusing batches instead would reorder those without a producer ID; keeping the frame would pin a whole read buffer for a small batch.
 
 **Test.** `HeldBatchTest`, `BatchCopyTest`.
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionTest {
     @AutoClose
@@ -277,6 +278,19 @@ class ConnectionTest {
             assertThat(client.receiveResponse(FetchResponseData.class).errorCode())
                     .isZero();
         }
+    }
+
+    @Test
+    @ExpectedToFail("validation-queue-pins-read-buffer")
+    void produceThatWaitsForAWorkerIsChargedForItsReadBuffer() {
+        broker.decompressionLoop.setStalled(true);
+        byte[] frame = client.encodeRequest(createProduce(topic, createBatch("gzip", 1 << 20, 1000)), 12);
+        client.channel.writeInbound(client.channel.alloc().directBuffer(1 << 20).writeBytes(frame));
+        broker.scheduler.runForMs(100);
+        long unchargedBytes = broker.process.getAllocatedBytes() - broker.getUsedBytes(ClientMemory.Pool.REQUESTS);
+        broker.decompressionLoop.setStalled(false);
+
+        assertThat(unchargedBytes).isLessThan(64 * 1024);
     }
 
     private static long receiveBaseOffset(TestClient receiver) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuotaTest {
     private static final int BYTES_PER_SECOND = 100_000;
@@ -136,6 +137,36 @@ class QuotaTest {
         assertThat(broker.getPartition(topic, 0).batches).hasSize(1);
         broker.scheduler.runForMs(3_200);
         assertThat(broker.getPartition(topic, 0).batches).hasSize(expectedBatchCount);
+    }
+
+    @Test
+    void closedConnectionsPassTheQuotaOneAtATime() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        for (int i = 0; i < 5; i++) {
+            TestClient client = broker.connectClient();
+            client.sendWithoutResponse(
+                    createProduce(topic, createBatch(3 * BYTES_PER_SECOND)).setAcks((short) 0), 12);
+            client.channel.finishAndReleaseAll();
+        }
+
+        broker.scheduler.runForMs(4_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(2);
+        broker.scheduler.runForMs(8_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(5);
+    }
+
+    @Test
+    @ExpectedToFail("first-produce-outwaits-request-timeout")
+    void newProducerConnectionIsAnsweredWithinItsRequestTimeout() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
+        produceBytes(broker.connectClient(), 5 * BYTES_PER_SECOND);
+        TestClient client = broker.connectClient();
+
+        client.sendRequest(createProduce(topic, createBatch(10)), 12);
+        boolean isAnswered = client.hasResponseWithin(30_000);
+        client.receiveResponse(ProduceResponseData.class);
+
+        assertThat(isAnswered).isTrue();
     }
 
     private void setQuota(Match userMatch, Match clientMatch, QuotaKey.Type type, long bytesPerSecond) {

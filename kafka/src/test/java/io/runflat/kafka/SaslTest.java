@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.kafka.security.ScramKeys;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.SecurityState;
+import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
 import io.runflat.metadata.security.ScramMechanism;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SaslTest {
     private static final SecurityConfig.Limits LIMITS = SecurityConfig.Limits.DEFAULTS;
@@ -182,6 +184,30 @@ class SaslTest {
             renewing.sendWithoutResponse(METADATA, 12);
             assertThat(renewing.isClosedWithin(10)).isTrue();
             assertThat(renewing.hasResponseWithin(10)).isFalse();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("quota-mute-expires-session")
+    void muteDoesNotExpireARequestThatArrivedInTime() {
+        try (TestBroker expiring = createBroker(1_000)) {
+            SecurityState state = new SecurityState();
+            state.setQuota(
+                    new QuotaKey(
+                            QuotaKey.Selector.create(QuotaKey.Match.DEFAULT, ""),
+                            QuotaKey.Selector.create(QuotaKey.Match.OMITTED, ""),
+                            QuotaKey.Type.PRODUCER_BYTE_RATE),
+                    1_000L);
+            expiring.securityImage = state.createImage();
+            var request = TestRequests.createProduce(expiring.createTopic("events", 1), TestBatches.createBatch(3_000));
+            TestClient producer = expiring.connectClient();
+            logIn(producer, "admin");
+
+            producer.sendRequest(request, 12);
+            producer.sendRequest(request, 12);
+
+            assertThat(producer.isClosedWithin(2_500)).isFalse();
+            expiring.scheduler.runForMs(5_000);
         }
     }
 

@@ -228,7 +228,10 @@ final class RequestDispatcher {
             connection.recordProduceWithoutAcks();
         }
         String clientId = Objects.requireNonNullElse(decoded.header().clientId(), "");
-        return connection.getSession().muteFirstRequest(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
+        // Closed connections accumulate during a deficit, so they must not all pass at its end.
+        return connection.isDraining()
+                ? connection.getSession().muteOnDeficit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId)
+                : connection.getSession().muteFirstRequest(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
     }
 
     /** Closing does not end a mute. Only a producer with acks=0 relies on its remaining requests, so only those are kept. */

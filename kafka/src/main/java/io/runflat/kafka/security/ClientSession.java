@@ -147,7 +147,12 @@ public final class ClientSession {
         boolean isFirst = isProduce ? !hasProduced : !hasFetched;
         hasProduced |= isProduce;
         hasFetched |= !isProduce;
-        return isFirst && muteForQuota(type, clientId, 0) > 0;
+        return isFirst && muteOnDeficit(type, clientId);
+    }
+
+    /** Returns whether the quota has a deficit, and then mutes the connection until that is repaid. */
+    public boolean muteOnDeficit(QuotaKey.Type type, String clientId) {
+        return muteForQuota(type, clientId, 0) > 0;
     }
 
     /** Returns the duration of the mute in nanoseconds. */

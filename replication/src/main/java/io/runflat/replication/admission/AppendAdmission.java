@@ -152,6 +152,7 @@ public final class AppendAdmission {
             tickTask.activate();
         }
         batch.recordAcceptance();
+        batch.callback.releaseBatchCopy();
         if (logAppendTimeMs != Decision.NO_TIMESTAMP) {
             batch.callback.setLogAppendTime(logAppendTimeMs);
         }

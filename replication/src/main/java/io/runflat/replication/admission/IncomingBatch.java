@@ -94,13 +94,12 @@ final class IncomingBatch implements AppendCallback {
         return origin != null && origin.refusals().overtakesRetry(partitionId, identity, origin);
     }
 
-    /** Releases the bytes, while the batch waits for its commit. */
+    /** Stops using the bytes. The callback's copy stays charged, which accounts for the queue of a forwarded batch. */
     void recordAcceptance() {
         source = Unpooled.EMPTY_BUFFER;
         isCopied = false;
         search = null;
         expiredSearch = null;
-        callback.releaseBatchCopy();
         if (origin != null) {
             origin.refusals().recordAcceptance(partitionId, identity);
         }
