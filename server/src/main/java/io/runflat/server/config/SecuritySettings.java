@@ -165,7 +165,7 @@ final class SecuritySettings {
             BROKER,
             createIntRange(0, MAX_VALUE),
             null,
-            "Further client connections are closed at once. Connections between nodes do not count. Default: three quarters of the limit of open files, and at most one per 128 KiB of memory. It is lowered if the limit of open files cannot cover it.");
+            "Further client connections are closed at once. Connections between nodes do not count. Default: three quarters of the limit of open files, and at most one per 128 KiB of memory and per 32 KiB of heap. It is lowered if the limit of open files cannot cover it.");
     static final Setting<Integer> MAX_CONNECTIONS_PER_IP = define(
             "max.connections.per.ip",
             BROKER,
