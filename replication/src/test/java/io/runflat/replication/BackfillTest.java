@@ -133,6 +133,9 @@ class BackfillTest {
         cluster.waitUntil(() -> third.getLog().getDamage().findLostRange(0) != null);
         cluster.scheduler.runForMs(20_000);
         assertThat(third.getLog().getRanges().isComplete()).isTrue();
+        // Settles the open admission of broker 2, which blocks other proposals.
+        cluster.commitIsr(1, 2, 3);
+        cluster.scheduler.runForMs(1_000);
         assertThat(cluster.proposals).noneMatch(BackfillTest::declaresThirdComplete);
 
         third.reportedDamage = List.of(TestCluster.PARTITION_ID);
