@@ -10,6 +10,8 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.testkit.file.DiskFaults.Operation;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -216,5 +218,17 @@ final class DirectoryHealthTest {
     private void assertHealthStays(DirectoryHealth expected, long durationMs) {
         storage.scheduler.tryRunUntil(() -> storage.directory.getHealth() != expected, durationMs);
         assertThat(storage.directory.getHealth()).isEqualTo(expected);
+    }
+
+    @Test
+    void deletionOfTheOpenWalFileFailsTheDirectory() throws IOException {
+        storage.appendCommittedBatches(storage.createLog(5), 1, 200);
+        for (Path file : storage.listFiles(".wal")) {
+            storage.fileSystem.deleteIfExists(file);
+        }
+
+        storage.scheduler.runForMs(2 * storage.config.timing().tickMs());
+
+        assertThat(storage.directory.getHealth()).isEqualTo(DirectoryHealth.FAILED);
     }
 }

@@ -3,11 +3,17 @@ package io.runflat.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.ForwardingFileSystem;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +116,38 @@ final class ScrubTest {
         Duration passTime = Duration.ofSeconds(19_000_000_000_000L / StorageConfig.Scrub.DEFAULT.bytesPerSecond());
 
         assertThat(passTime).isLessThan(Duration.ofDays(3));
+    }
+
+    @Test
+    void filesOfAnotherOwnerAffectOnlyTheirRangeUntilThatIsCorrected() {
+        Set<Path> deniedFiles = new HashSet<>(List.of(segments.get(1), getIndexPath(segments.get(2))));
+        storage.directory =
+                storage.scheduler.runUntilComplete(storage.beginOpen(new ForwardingFileSystem(storage.fileSystem) {
+                    @Override
+                    public FileHandle openFile(Path file, OpenMode mode) throws IOException {
+                        if (deniedFiles.contains(file)) {
+                            throw new AccessDeniedException(file.toString());
+                        }
+                        return super.openFile(file, mode);
+                    }
+
+                    @Override
+                    public void deleteIfExists(Path path) throws IOException {
+                        deniedFiles.remove(path);
+                        super.deleteIfExists(path);
+                    }
+                }));
+        storage.scheduler.runUntilComplete(storage.directory.start(SimulatedStorage.FORMATION_ID));
+        waitForPasses(1);
+        assertThat(storage.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+        assertThat(getDamage().findCorruptRange(0))
+                .isEqualTo(
+                        storage.findLog(0).getRanges().listHeldRanges().get(1).range());
+
+        deniedFiles.clear();
+        storage.scheduler.runForMs(3_000);
+
+        storage.assertLogEndsWith(storage.findLog(0), batches);
     }
 
     @Test

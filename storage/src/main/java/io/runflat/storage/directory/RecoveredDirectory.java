@@ -21,9 +21,11 @@ import io.runflat.storage.segment.SegmentCopier;
 import io.runflat.storage.wal.SharedFilePreparer;
 import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
+import io.runflat.storage.wal.WalFile;
 import io.runflat.storage.wal.WalFilePreparer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -229,6 +231,7 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     private void runMaintenance() throws IOException {
+        checkWalFile();
         checkFreeSpace();
         services.segmentFiles().deleteFiles(quarantine.takeReleasedPaths());
         segmentCopier.collectGarbage();
@@ -246,6 +249,15 @@ final class RecoveredDirectory implements DataDirectory {
             lastRewriteMs = nowMs;
             checkpointer.requestCheckpoint();
             identity.writeIdentity(context);
+        }
+    }
+
+    /** Writes to an open file still succeed after it was deleted, but no recovery would find them. */
+    private void checkWalFile() throws IOException {
+        WalFile file = services.walWriter().getCursor().file();
+        Path path = context.path().resolve(file.equals(WalFile.NONE) ? WalFile.DIRECTORY_NAME : file.getRelativePath());
+        if (!context.fileSystem().exists(path)) {
+            throw new NoSuchFileException(path.toString(), null, "deleted while the broker was running");
         }
     }
 

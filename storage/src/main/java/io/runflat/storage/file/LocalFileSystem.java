@@ -15,6 +15,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -227,7 +228,7 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     @Override
-    public long getUsableBytes(Path directory) {
+    public long getUsableBytes(Path directory) throws IOException {
         // One statvfs call; Files.getFileStore would also parse the mount table.
         long usableBytes = directory.toFile().getUsableSpace();
         // A file system without a size, such as ramfs, reports 0 for both. Only ENOSPC tells that it is full.
@@ -235,8 +236,13 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     @Override
-    public long getTotalBytes(Path directory) {
-        return directory.toFile().getTotalSpace();
+    public long getTotalBytes(Path directory) throws IOException {
+        long totalBytes = directory.toFile().getTotalSpace();
+        if (totalBytes == 0) {
+            // File also returns 0 if statvfs fails. This call throws the error.
+            Files.readAttributes(directory, BasicFileAttributes.class);
+        }
+        return totalBytes;
     }
 
     static IOException translateError(IOException error) {

@@ -5,14 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.file.FileHandle;
-import io.runflat.common.file.FileSystem;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +40,10 @@ record ReferenceReader(DirectoryContext context, Segment segment, EpochHistory e
         int index = (int) (position - blockPosition);
         int endIndex = index + reference.sizeBytes();
         ByteBuffer buffer = readBuffer.getBatchBuffer().prepareBuffer((int) Blocks.alignUp(endIndex));
-        try (FileHandle file = context.fileSystem().openFile(path, FileSystem.OpenMode.DIRECT_READ)) {
-            if (file.read(buffer, blockPosition) < endIndex) {
+        try (FileHandle file = StoredFiles.openIfReadable(context.fileSystem(), path)) {
+            if (file == null || file.read(buffer, blockPosition) < endIndex) {
                 return null;
             }
-        } catch (NoSuchFileException e) {
-            return null;
         }
         ByteBuf batch = Unpooled.wrappedBuffer(buffer.slice(index, reference.sizeBytes()));
         boolean isExpected = SegmentScanner.isExpectedBatch(batch, 0, batch.capacity(), reference.baseOffset(), epochs)

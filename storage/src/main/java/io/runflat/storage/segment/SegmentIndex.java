@@ -6,7 +6,6 @@ import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.Blocks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -36,14 +35,16 @@ final class SegmentIndex {
         long lastSlot = segment.endPosition() / segment.indexIntervalBytes();
         ByteBuffer slots = ByteBuffer.allocate(0);
         if (lastSlot > 0) {
-            try (FileHandle file = fileSystem.openFile(path, FileSystem.OpenMode.DIRECT_READ)) {
+            try (FileHandle file = StoredFiles.openIfReadable(fileSystem, path)) {
+                if (file == null) {
+                    CodeProbes.recordHit("storage.index_missing");
+                    return new SegmentIndex(segment, slots, 0);
+                }
                 int sizeBytes =
                         Math.toIntExact((Math.min(lastSlot, file.getSize() / IndexEntry.SIZE) + 1) * IndexEntry.SIZE);
                 ByteBuffer buffer = readBuffer.prepareBuffer((int) Blocks.alignUp(sizeBytes));
                 int readBytes = Math.min(sizeBytes, file.read(buffer, 0));
                 slots = ByteBuffer.allocate(readBytes).put(0, buffer, 0, readBytes);
-            } catch (NoSuchFileException e) {
-                CodeProbes.recordHit("storage.index_missing");
             }
         }
         return new SegmentIndex(segment, slots, slots.capacity() / IndexEntry.SIZE);

@@ -2,14 +2,12 @@ package io.runflat.storage.segment;
 
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileHandle;
-import io.runflat.common.file.FileSystem;
 import io.runflat.storage.BatchVisitor;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.io.DirectoryContext;
 import io.runflat.storage.io.MonitoredLoop;
 import io.runflat.storage.memory.MemoryBudget;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -79,11 +77,9 @@ public final class SegmentReader {
 
     /** Returns whether the segment's file exists and is long enough. Blocks the calling thread. */
     public boolean hasCompleteFile(Segment segment) throws IOException {
-        try (FileHandle file = context.fileSystem()
-                .openFile(SegmentFiles.getDataPath(context, segment), FileSystem.OpenMode.BUFFERED_READ)) {
-            return file.getSize() >= segment.endPosition();
-        } catch (NoSuchFileException e) {
-            return false;
+        try (FileHandle file =
+                StoredFiles.openIfReadable(context.fileSystem(), SegmentFiles.getDataPath(context, segment))) {
+            return file != null && file.getSize() >= segment.endPosition();
         }
     }
 

@@ -12,7 +12,6 @@ import io.runflat.storage.io.DirectoryContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,13 +78,11 @@ final class SegmentScanner implements Closeable {
     }
 
     private static @Nullable FileHandle openIfPresent(DirectoryContext context, Segment segment) throws IOException {
-        try {
-            return context.fileSystem()
-                    .openFile(SegmentFiles.getDataPath(context, segment), FileSystem.OpenMode.DIRECT_READ);
-        } catch (NoSuchFileException e) {
+        FileHandle file = StoredFiles.openIfReadable(context.fileSystem(), SegmentFiles.getDataPath(context, segment));
+        if (file == null) {
             CodeProbes.recordHit("storage.segment_missing");
-            return null;
         }
+        return file;
     }
 
     /** Holds the current batch from {@link #loadBatch} until the next call that reads. */

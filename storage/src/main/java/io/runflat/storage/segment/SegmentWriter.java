@@ -13,6 +13,8 @@ import io.runflat.storage.memory.BatchRun;
 import io.runflat.storage.wal.BatchLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -137,12 +139,21 @@ public final class SegmentWriter {
     }
 
     private void writeIndexSlots(Segment segment, long firstSlot, ByteBuffer slots) throws IOException {
-        try (FileHandle file =
-                context.fileSystem().openFile(SegmentFiles.getIndexPath(context, segment), OpenMode.BUFFERED)) {
+        try (FileHandle file = openIndex(SegmentFiles.getIndexPath(context, segment))) {
             if (firstSlot == 1) {
                 file.write(segment.createIndexHeader(), 0);
             }
             file.write(slots, firstSlot * IndexEntry.SIZE);
+        }
+    }
+
+    /** An index that was restored with another owner is replaced, and the scrub rebuilds its slots. */
+    private FileHandle openIndex(Path path) throws IOException {
+        try {
+            return context.fileSystem().openFile(path, OpenMode.BUFFERED);
+        } catch (AccessDeniedException e) {
+            context.fileSystem().deleteIfExists(path);
+            return context.fileSystem().openFile(path, OpenMode.BUFFERED);
         }
     }
 

@@ -124,9 +124,15 @@ final class LocalFileSystemTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void fileSystemWithoutASizeIsNotFull() {
+    void fileSystemWithoutASizeIsNotFull() throws IOException {
         assertThat(fileSystem.getUsableBytes(Path.of("/proc"))).isEqualTo(Long.MAX_VALUE);
         assertThat(fileSystem.getUsableBytes(Path.of("."))).isLessThan(Long.MAX_VALUE);
+    }
+
+    @Test
+    void missingDirectoryHasNoUsableSpace() {
+        assertThatThrownBy(() -> fileSystem.getUsableBytes(directory.resolve("missing")))
+                .isInstanceOf(NoSuchFileException.class);
     }
 
     @Test
