@@ -5,11 +5,14 @@ import static io.runflat.metadata.Impairment.SLOW_PROCESS;
 import static io.runflat.metadata.Impairment.UNREACHABLE_PEERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.metadata.Impairment;
+import io.runflat.transport.ConnectionListener;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -159,6 +162,32 @@ class ImpairmentTest {
     }
 
     @Test
+    void demotesLeaderThatItsFollowersCannotConnectTo() {
+        startCluster(3);
+        for (int followerId = 2; followerId <= 3; followerId++) {
+            cluster.network.blockNewConnections(getEndpoint(followerId), getEndpoint(1));
+            connectToPeer(followerId, 1, ControllerServices.PROBES);
+        }
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, 7_000);
+        assertImpairmentsStay(30_000);
+        assertThat(getImpairments()).isEqualTo(Map.of(1, UNREACHABLE_PEERS));
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 6_000);
+    }
+
+    @Test
+    void failedConnectionsToAReachablePeerDemoteNobody() {
+        startCluster(3);
+        for (int count = 0; count < 200; count++) {
+            connectToPeer(2, 1, "unknown-service");
+            connectToPeer(3, 1, "unknown-service");
+            assertImpairmentsStay(100);
+        }
+        assertThat(getImpairments()).isEmpty();
+    }
+
+    @Test
     void slowBrokerThatAlsoLosesItsPeersKeepsTheLongerHealthyPeriod() {
         startCluster(3);
         slowDown(1, 40, 0);
@@ -247,6 +276,21 @@ class ImpairmentTest {
                     "topic-" + index, index + 1, (index + 1) % brokerCount + 1, (index + 2) % brokerCount + 1);
         }
         cluster.scheduler.runForMs(10_000);
+    }
+
+    private void connectToPeer(int brokerId, int peerId, String serviceName) {
+        TestBroker broker = cluster.getBroker(brokerId);
+        broker.lifecycle
+                .getPeerMonitor()
+                .createMonitoredTransport()
+                .connect(
+                        getEndpoint(peerId), serviceName, broker.process.createLoop("shard"), new ConnectionListener() {
+                            @Override
+                            public void onMessage(ByteBuf message) {}
+
+                            @Override
+                            public void onClosed(CloseCause cause) {}
+                        });
     }
 
     private void slowDown(int brokerId, int delayMs, double lossProbability) {

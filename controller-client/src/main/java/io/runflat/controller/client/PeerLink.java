@@ -2,6 +2,7 @@ package io.runflat.controller.client;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.ClusterClock;
+import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.controller.protocol.HealthReport;
@@ -45,6 +46,7 @@ final class PeerLink implements ControllerLink.Listener {
     private long remainingUnpaddedMs;
 
     private boolean lastProbePadded;
+    private boolean connectionAnswered;
 
     PeerLink(
             int localBrokerId,
@@ -114,6 +116,14 @@ final class PeerLink implements ControllerLink.Listener {
         replicationDelays.advanceTime(nowMs);
     }
 
+    /** Replaces a working connection to {@code endpoint}, so that the peer is unreachable until a new one works. */
+    void handleConnectFailure(Endpoint endpoint) {
+        if (connectionAnswered && !isUnreachable() && endpoint.equals(peer.internalEndpoint())) {
+            remainingSilenceMs = FIRST_RESPONSE_TIMEOUT_MS;
+            link.disconnect();
+        }
+    }
+
     void close() {
         link.disconnect();
     }
@@ -132,6 +142,7 @@ final class PeerLink implements ControllerLink.Listener {
         }
         probeInFlight = false;
         awaitingResponse = false;
+        connectionAnswered = true;
         if (lastProbePadded) {
             remainingUnpaddedMs = PADDING_INTERVAL_MS;
         }
@@ -143,6 +154,7 @@ final class PeerLink implements ControllerLink.Listener {
 
     @Override
     public void onDisconnected() {
+        connectionAnswered = false;
         probeInFlight = false;
     }
 }

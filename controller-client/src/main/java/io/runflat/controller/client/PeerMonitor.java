@@ -78,6 +78,16 @@ public final class PeerMonitor {
         schedulingMonitors.add(new SchedulingMonitor(monitoredLoop));
     }
 
+    /**
+     * Returns the transport for replication, repair and forwarding. A firewall can pass established connections and drop
+     * new ones, so each connection that this transport cannot open makes the probes to that peer use a new one too.
+     */
+    public Transport createMonitoredTransport() {
+        return new MonitoredTransport(
+                transport,
+                endpoint -> loop.execute(() -> links.values().forEach(link -> link.handleConnectFailure(endpoint))));
+    }
+
     /** Records how long a follower took to answer a message with live data. */
     public void addReplicationDelay(int followerId, long delayNanos) {
         PeerLink link = links.get(followerId);

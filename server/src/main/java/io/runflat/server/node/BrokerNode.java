@@ -47,7 +47,7 @@ public final class BrokerNode {
                 directories,
                 directories.size() < environment.disks().size(),
                 config.maxCatchUpBytes(),
-                environment.transport(),
+                lifecycle.getPeerMonitor().createMonitoredTransport(),
                 controllerChannel,
                 compactionWorker,
                 lifecycle.getClusterClock());

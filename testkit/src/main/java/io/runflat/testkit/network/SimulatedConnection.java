@@ -95,7 +95,9 @@ final class SimulatedConnection implements Connection {
 
     void startHandshake(String serviceName, ConnectionListener connectionListener) {
         listener = connectionListener;
-        sendPacket(() -> acceptAtPeer(serviceName));
+        if (network.canConnect(transport.getEndpoint(), remoteEndpoint)) {
+            sendPacket(() -> acceptAtPeer(serviceName));
+        }
         loop.scheduleMs(CONNECT_TIMEOUT_MS, () -> {
             if (!established) {
                 closeWithCallback(CloseCause.FAILED);

@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Map<Endpoint, SimulatedTransport> transports = new HashMap<>();
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<Link> linksWithoutNewConnections = new HashSet<>();
     private final Map<Link, Integer> maxMessageSizes = new HashMap<>();
     private final Set<SimulatedConnection> blockedSenders = new LinkedHashSet<>();
     private long minDelayNanos = 50_000;
@@ -90,6 +91,11 @@ public final class SimulatedNetwork {
         maxMessageSizes.put(new Link(source, destination), maxBytes);
     }
 
+    /** Like a stateful firewall: until {@link #unblockAllLinks}, drops the connection attempts of {@code source}. */
+    public void blockNewConnections(Endpoint source, Endpoint destination) {
+        linksWithoutNewConnections.add(new Link(source, destination));
+    }
+
     public void unblockLink(Endpoint source, Endpoint destination) {
         blockedLinks.remove(new Link(source, destination));
         resumeBlockedSenders();
@@ -98,6 +104,7 @@ public final class SimulatedNetwork {
     public void unblockAllLinks() {
         blockedLinks.clear();
         maxMessageSizes.clear();
+        linksWithoutNewConnections.clear();
         resumeBlockedSenders();
     }
 
@@ -118,6 +125,10 @@ public final class SimulatedNetwork {
         SimulatedTransport transport = transports.get(destination);
         return (transport == null || transport.hasPower())
                 && (blockedLinks.isEmpty() || !blockedLinks.contains(new Link(source, destination)));
+    }
+
+    boolean canConnect(Endpoint source, Endpoint destination) {
+        return !linksWithoutNewConnections.contains(new Link(source, destination));
     }
 
     boolean canDeliver(Endpoint source, Endpoint destination, int sizeBytes) {
