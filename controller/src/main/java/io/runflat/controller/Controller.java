@@ -169,12 +169,18 @@ public final class Controller {
         return BrokerHistories.hasMissingEntries(heartbeat, writer) ? HistoryRefusal.MISSING_ENTRIES : null;
     }
 
-    /** The lease ends a third before the session, which covers clock drift and the granularity of the session timer. */
+    /**
+     * The lease ends a third before the session, which covers clock drift and the granularity of the session timer. It is
+     * backdated by the age of the quorum's last confirmation, so it starts before any decision of a successor.
+     */
     private ControllerStatus grantLease(Heartbeat heartbeat) {
-        long expiryNanos = heartbeat.sendTimeNanos() + TimeUnit.MILLISECONDS.toNanos(config.sessionTimeoutMs() * 2 / 3);
-        return active == null
-                ? status
-                : status.addLease(new ControllerStatus.Lease(expiryNanos, active.getAppendedVersion()));
+        long durationNanos = TimeUnit.MILLISECONDS.toNanos(config.sessionTimeoutMs() * 2 / 3);
+        long quorumAgeNanos = log.getQuorumAgeNanos(term);
+        if (active == null || quorumAgeNanos >= durationNanos) {
+            return status;
+        }
+        long expiryNanos = heartbeat.sendTimeNanos() - quorumAgeNanos + durationNanos;
+        return status.addLease(new ControllerStatus.Lease(expiryNanos, active.getAppendedVersion(), durationNanos));
     }
 
     private void handleHeartbeatDisconnect(Heartbeat.BrokerStatus broker) {

@@ -53,6 +53,19 @@ class ControllerFailoverTest {
     }
 
     @Test
+    void leasesEndOneDurationAfterTheQuorumsLastConfirmation() {
+        cluster.scheduler.runForMs(1_000);
+        cluster.log.getMember(FIRST_CONTROLLER).isolate();
+
+        cluster.scheduler.runForMs(500);
+        assertThat(cluster.getBroker(1).hasLease()).isTrue();
+        cluster.scheduler.runForMs(500);
+        assertThat(cluster.getBroker(1).hasLease()).isFalse();
+        cluster.scheduler.runForMs(500);
+        assertThat(cluster.getBroker(1).hasLease()).isFalse();
+    }
+
+    @Test
     void doesNotCallNewerEpochsStaleOnDeposedController() {
         // Only the client still reaches the deposed controller, which keeps claiming to be active.
         cluster.log.getMember(FIRST_CONTROLLER).isolate();

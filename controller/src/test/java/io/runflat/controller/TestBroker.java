@@ -58,7 +58,7 @@ final class TestBroker {
             }
 
             @Override
-            public void renewLease(long expiryNanos) {
+            public void renewLease(long expiryNanos, long durationNanos) {
                 leaseExpiryNanos = expiryNanos;
             }
         }));

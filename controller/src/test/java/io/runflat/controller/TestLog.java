@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** A consensus log whose leader and commits the test controls. */
 final class TestLog {
@@ -74,6 +75,7 @@ final class TestLog {
         private int deliveredCount;
         private long deliveredTerm;
         private boolean isolated;
+        private long isolationTimeMs;
 
         Member(EventLoop loop) {
             this.loop = loop;
@@ -81,6 +83,7 @@ final class TestLog {
 
         /** The member keeps its role but learns nothing more. */
         void isolate() {
+            isolationTimeMs = scheduler.getNowMs();
             isolated = true;
         }
 
@@ -124,6 +127,11 @@ final class TestLog {
         public void addBrokerReport(BrokerReport report) {
             witnesses.put(report.brokerId(), report.position());
             reports.put(report.brokerId(), report);
+        }
+
+        @Override
+        public long getQuorumAgeNanos(long leaderTerm) {
+            return isolated ? TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMs() - isolationTimeMs) : 0;
         }
 
         @Override

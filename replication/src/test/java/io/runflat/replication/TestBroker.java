@@ -181,7 +181,8 @@ final class TestBroker {
     }
 
     void grantLease(long durationMs) {
-        manager.renewLease(process.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(durationMs));
+        long durationNanos = TimeUnit.MILLISECONDS.toNanos(durationMs);
+        manager.renewLease(process.getMonotonicNanos() + durationNanos, durationNanos);
     }
 
     /** Directs the other methods to another partition of the topic. Call while no task is queued. */

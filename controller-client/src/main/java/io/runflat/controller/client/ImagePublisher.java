@@ -5,6 +5,7 @@ import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.protocol.ControllerStatus;
 import io.runflat.metadata.ClusterImage;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +72,11 @@ final class ImagePublisher {
     private void publishLease() {
         if (pendingLease != null && pendingLease.requiredVersion() <= appliedImage.version()) {
             leaseExpiryNanos = pendingLease.expiryNanos();
+            long durationNanos = Objects.requireNonNullElse(
+                    pendingLease.durationNanos(),
+                    leaseExpiryNanos - loop.getClock().getMonotonicNanos());
             pendingLease = null;
-            listeners.forEach(listener -> listener.renewLease(leaseExpiryNanos));
+            listeners.forEach(listener -> listener.renewLease(leaseExpiryNanos, durationNanos));
         }
     }
 }

@@ -14,7 +14,7 @@ public interface MetadataListener {
 
     /**
      * Called on the control event loop. Until {@code expiryNanos} on the monotonic clock, the applied images reflect
-     * every admin request that has completed.
+     * every admin request that has completed. They also have every decision from more than {@code durationNanos} before that.
      */
-    default void renewLease(long expiryNanos) {}
+    default void renewLease(long expiryNanos, long durationNanos) {}
 }

@@ -58,6 +58,12 @@ public interface MetadataLog {
     /** Reports the committed metadata after each change. The member exchanges nothing with a peer whose log conflicts with it. */
     default void publishSummary(LogSummary summary) {}
 
+    /**
+     * On the leader of {@code term}, returns how long ago it was last certain that no later term had a leader, or {@link
+     * Long#MAX_VALUE} if it never was.
+     */
+    long getQuorumAgeNanos(long term);
+
     /** On the leader, the last index that each member is known to hold, by node ID. It is -1 before a member has answered. */
     default Map<Integer, Long> getMatchIndexes() {
         return Map.of();

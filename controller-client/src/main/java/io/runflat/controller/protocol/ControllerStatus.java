@@ -45,8 +45,14 @@ public record ControllerStatus(
     /**
      * The broker is not fenced for silence before {@code expiryNanos} on its own monotonic clock. Until then, no admin
      * request after {@code requiredVersion} completes before the broker has applied it.
+     *
+     * @param durationNanos every decision from more than this long before the expiry is within {@code requiredVersion}.
+     *     Null from releases up to 0.2.0.
      */
-    public record Lease(long expiryNanos, long requiredVersion) {}
+    public record Lease(
+            long expiryNanos,
+            long requiredVersion,
+            @Nullable Long durationNanos) {}
 
     /** The controller's wall clock when it answered the heartbeat with that {@link Heartbeat#sendTimeNanos}. */
     public record ClockReading(long wallClockMs, long requestTimeNanos) {}

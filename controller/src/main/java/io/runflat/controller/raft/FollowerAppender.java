@@ -50,6 +50,7 @@ final class FollowerAppender extends LogAppenderBase {
     private final PeerClient client;
     private final SnapshotStore snapshots;
     private final FailureReporter failures;
+    private final QuorumEvidence quorumEvidence;
     private final int peerId;
     private final long term;
     private final Semaphore workSignal = new Semaphore(0);
@@ -66,11 +67,13 @@ final class FollowerAppender extends LogAppenderBase {
             FollowerInfo follower,
             PeerClient client,
             SnapshotStore snapshots,
-            FailureReporter failures) {
+            FailureReporter failures,
+            QuorumEvidence quorumEvidence) {
         super(division, leader, follower);
         this.client = client;
         this.snapshots = snapshots;
         this.failures = failures;
+        this.quorumEvidence = quorumEvidence;
         peerId = RatisIds.toNodeId(follower.getId());
         term = division.getInfo().getCurrentTerm();
     }
@@ -140,8 +143,10 @@ final class FollowerAppender extends LogAppenderBase {
         // Without a previous entry, Ratis's limit is one too high and could commit a conflicting entry.
         request.setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndex));
         getFollower().updateLastRpcSendTime(entries.isEmpty());
+        long sendTimeNanos = quorumEvidence.getTimeNanos();
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
                 callFollower(Method.APPEND_ENTRIES, request.build().toByteArray()));
+        recordFollowerTerm(reply.getTerm(), sendTimeNanos);
         return switch (reply.getResult()) {
             case SUCCESS -> {
                 matching = true;
@@ -179,8 +184,10 @@ final class FollowerAppender extends LogAppenderBase {
         SnapshotStore.SnapshotFile file = snapshots.readSnapshotFile();
         RaftRpcRequestProto header = RatisIds.createRequestHeader(getServer().getId(), getFollowerId());
         for (InstallSnapshotRequestProto request : SnapshotChunks.createRequests(header, term, file)) {
+            long sendTimeNanos = quorumEvidence.getTimeNanos();
             InstallSnapshotReplyProto reply =
                     InstallSnapshotReplyProto.parseFrom(callFollower(Method.INSTALL_SNAPSHOT, request.toByteArray()));
+            recordFollowerTerm(reply.getTerm(), sendTimeNanos);
             if (!reply.getServerReply().getSuccess()) {
                 getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
                 throw new IOException("Snapshot installation returned " + reply.getResult());
@@ -210,11 +217,20 @@ final class FollowerAppender extends LogAppenderBase {
 
     private void checkLiveness() {
         if (livenessCheck.isDone()) {
+            long sendTimeNanos = quorumEvidence.getTimeNanos();
             livenessCheck = client.requestStatus(peerId).thenAccept(status -> {
+                recordFollowerTerm(status.term(), sendTimeNanos);
                 if (status.term() == term) {
                     getFollower().updateLastRpcResponseTime();
                 }
             });
+        }
+    }
+
+    /** This member may itself have voted in a later term while the request was in flight. */
+    private void recordFollowerTerm(long followerTerm, long sendTimeNanos) {
+        if (followerTerm == term && getServer().getInfo().getCurrentTerm() == term) {
+            quorumEvidence.recordConfirmation(peerId, term, sendTimeNanos);
         }
     }
 

@@ -44,6 +44,7 @@ final class QuorumMember {
     private final PeerStatusPoller poller;
     private final VoteFilter voteFilter = new VoteFilter();
     private final MetadataStateMachine stateMachine;
+    private final QuorumEvidence quorumEvidence;
     private final TransportServerRpc rpc;
     private final RatisThreads ratisThreads;
 
@@ -75,7 +76,8 @@ final class QuorumMember {
         peerServer = new PeerServer(config, networkLoop, this::handleRequest);
         poller = new PeerStatusPoller(config.getPeerIds(), client, gate, clock);
         stateMachine = new MetadataStateMachine(directory, dispatcher, failures);
-        rpc = new TransportServerRpc(client, directory, voteFilter, failures);
+        quorumEvidence = new QuorumEvidence(clock, config.voters().size());
+        rpc = new TransportServerRpc(client, directory, voteFilter, failures, quorumEvidence);
         ratisThreads = new RatisThreads(config.nodeId(), failures);
     }
 
@@ -90,6 +92,10 @@ final class QuorumMember {
     /** As of the last poll, because Ratis's log has a lock that a stalled disk can hold. Thread-safe. */
     Map<Integer, Long> getMatchIndexes() {
         return matchIndexes;
+    }
+
+    QuorumEvidence getQuorumEvidence() {
+        return quorumEvidence;
     }
 
     PeerServer getPeerServer() {

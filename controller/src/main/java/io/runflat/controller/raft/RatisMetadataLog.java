@@ -99,6 +99,14 @@ public final class RatisMetadataLog implements MetadataLog {
     }
 
     @Override
+    public long getQuorumAgeNanos(long term) {
+        QuorumMember currentMember = member;
+        return currentMember == null
+                ? Long.MAX_VALUE
+                : currentMember.getQuorumEvidence().getAgeNanos(term);
+    }
+
+    @Override
     public Map<Integer, Long> getMatchIndexes() {
         QuorumMember currentMember = member;
         return currentMember == null ? Map.of() : currentMember.getMatchIndexes();

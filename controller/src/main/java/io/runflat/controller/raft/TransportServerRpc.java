@@ -32,13 +32,20 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
     private final MemberDirectory directory;
     private final VoteFilter voteFilter;
     private final FailureReporter failures;
+    private final QuorumEvidence quorumEvidence;
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
 
-    TransportServerRpc(PeerClient client, MemberDirectory directory, VoteFilter voteFilter, FailureReporter failures) {
+    TransportServerRpc(
+            PeerClient client,
+            MemberDirectory directory,
+            VoteFilter voteFilter,
+            FailureReporter failures,
+            QuorumEvidence quorumEvidence) {
         this.client = client;
         this.directory = directory;
         this.voteFilter = voteFilter;
         this.failures = failures;
+        this.quorumEvidence = quorumEvidence;
     }
 
     /** Returns the followers of this member's latest leadership. */
@@ -49,7 +56,8 @@ final class TransportServerRpc implements RaftServerRpc, ServerFactory {
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         followers.put(follower.getId(), follower);
-        return new FollowerAppender(division, leader, follower, client, directory.getSnapshots(), failures);
+        return new FollowerAppender(
+                division, leader, follower, client, directory.getSnapshots(), failures, quorumEvidence);
     }
 
     @Override

@@ -36,6 +36,34 @@ class QuorumReplicationTest {
     }
 
     @Test
+    void quorumConfirmationOfAnIsolatedLeaderPrecedesItsSuccessor() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            TestMember leader = quorum.commitEntries(1);
+            long term = leader.getLeadership().term();
+            waitUntil(
+                    "a confirmation",
+                    () -> quorum.getRunningMembers().stream()
+                            .anyMatch(member -> member.getQuorumAgeNanos(
+                                            member.getLeadership().term())
+                                    < 1_000_000_000L));
+            assertThat(leader.getQuorumAgeNanos(term + 100)).isEqualTo(Long.MAX_VALUE);
+
+            leader.setIsolated(true);
+            waitUntil(
+                    "a successor",
+                    () -> quorum.getRunningMembers().stream()
+                            .anyMatch(member ->
+                                    member.isLeader() && member.getLeadership().term() > term));
+            long electionNanos = System.nanoTime();
+            Thread.sleep(300);
+
+            long elapsedNanos = System.nanoTime() - electionNanos;
+            assertThat(leader.getQuorumAgeNanos(term)).isGreaterThan(elapsedNanos);
+        }
+    }
+
+    @Test
     void commitsPipelinedEntriesInCallOrderAndDropsThoseOfAnotherTerm() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 1)) {
             quorum.startAllMembers();

@@ -81,6 +81,10 @@ final class TestMember implements MetadataLog.Listener {
         return getLeadership().leaderId() == nodeId;
     }
 
+    long getQuorumAgeNanos(long term) {
+        return log.getQuorumAgeNanos(term);
+    }
+
     boolean isSnapshotLoaded() {
         return snapshotLoaded;
     }

@@ -111,8 +111,8 @@ public final class ReplicaManager implements Shards, MetadataListener {
     }
 
     @Override
-    public void renewLease(long expiryNanos) {
-        shards.forEach(shard -> shard.renewLease(expiryNanos));
+    public void renewLease(long expiryNanos, long durationNanos) {
+        shards.forEach(shard -> shard.renewLease(expiryNanos, durationNanos));
     }
 
     public void setDelayListener(FollowerDelayListener listener) {

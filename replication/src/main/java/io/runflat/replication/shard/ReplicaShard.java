@@ -126,8 +126,8 @@ final class ReplicaShard implements Shard {
     }
 
     /** Thread-safe. */
-    void renewLease(long expiryNanos) {
-        context.renewLease(expiryNanos);
+    void renewLease(long expiryNanos, long durationNanos) {
+        context.renewLease(expiryNanos, durationNanos);
     }
 
     @SuppressWarnings("ReferenceEquality") // Images share their unchanged parts.

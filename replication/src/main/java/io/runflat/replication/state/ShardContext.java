@@ -36,7 +36,7 @@ public final class ShardContext {
 
     private volatile long leaseExpiryNanos;
 
-    /** The longest validity that a lease had on arrival. One thread writes it. */
+    /** The longest duration of a lease. One thread writes it. */
     private volatile long leaseDurationNanos;
 
     private volatile boolean readsStopped;
@@ -119,9 +119,8 @@ public final class ShardContext {
     }
 
     /** Thread-safe. */
-    public void renewLease(long expiryNanos) {
-        leaseDurationNanos =
-                Math.max(leaseDurationNanos, expiryNanos - loop.getClock().getMonotonicNanos());
+    public void renewLease(long expiryNanos, long durationNanos) {
+        leaseDurationNanos = Math.max(leaseDurationNanos, durationNanos);
         leaseExpiryNanos = expiryNanos;
     }
 

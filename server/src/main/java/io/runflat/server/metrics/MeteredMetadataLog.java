@@ -92,6 +92,11 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     }
 
     @Override
+    public long getQuorumAgeNanos(long term) {
+        return delegate.getQuorumAgeNanos(term);
+    }
+
+    @Override
     public Map<Integer, Long> getMatchIndexes() {
         return delegate.getMatchIndexes();
     }

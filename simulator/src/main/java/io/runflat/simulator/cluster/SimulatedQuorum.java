@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class SimulatedQuorum {
     private void runTick() {
         if (leader != null && hasMajority(leader)) {
             electionTimeMs = scheduler.getNowMs() + random.nextLong(100, 600);
+            leader.recordQuorum();
             commitEntries(leader);
         } else if (scheduler.getNowMs() >= electionTimeMs) {
             electLeader();
@@ -106,6 +108,7 @@ public final class SimulatedQuorum {
         Member winner = Randomness.pickElement(random, candidates);
         leader = winner;
         currentTerm++;
+        winner.recordQuorum();
         LOG.info(
                 "Controller {} leads term {}; {} uncommitted entries are lost",
                 winner.nodeId,
@@ -159,6 +162,8 @@ public final class SimulatedQuorum {
         private @Nullable Listener listener;
         private int deliveredCount;
         private long lagEndMs;
+        private long confirmedTerm = -1;
+        private long confirmedTimeMs;
 
         Member(int nodeId, Endpoint endpoint, SimulatedProcess process, EventLoop loop) {
             this.nodeId = nodeId;
@@ -185,6 +190,18 @@ public final class SimulatedQuorum {
         /** The committed sequence is global here, so no member can start with an old copy of it. */
         @Override
         public void addBrokerReport(BrokerReport report) {}
+
+        @Override
+        public long getQuorumAgeNanos(long term) {
+            return term == confirmedTerm
+                    ? TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMs() + 1 - confirmedTimeMs)
+                    : Long.MAX_VALUE;
+        }
+
+        void recordQuorum() {
+            confirmedTerm = currentTerm;
+            confirmedTimeMs = scheduler.getNowMs();
+        }
 
         @Override
         public void close() {
