@@ -43,4 +43,4 @@ retention was ahead, a replaced leader can serve those expired records for the r
 A Fetch response has a high watermark that is committed, but may be outdated. A handover cannot cause that: the former leader stays in the ISR,
 so its successor commits nothing until it follows. It takes a leader that is dropped from the ISR while its lease runs and clients reach it.
 That broker cannot know of its successor without a message. So either each fetch waits for a round trip to the followers, or each such
-failover waits for the lease, up to 1 s more without writes. Followers serve an outdated value in any case, as Kafka's do. The field stays a lower bound, and ListOffsets is exact.
+failover waits for the lease, up to 1 s more without writes. Followers serve an outdated value in any case, as Kafka's do. The field stayed a lower bound until [a Fetch at the end of the log got that round trip](bug-suspected-4-replaced-leader-fetch.md).

@@ -25,6 +25,10 @@ public abstract class InMemoryPartition implements Partition {
     public OffsetRange lostRange;
     public boolean markerCommitted = true;
     public boolean leadershipConfirmed = true;
+
+    /** Whether the followers answer. A replaced leader gets no answer, and keeps its lease for a while. */
+    public boolean followersAnswer = true;
+
     public boolean leadershipExpected;
     public boolean lookupsStalled;
     public final List<Runnable> stalledLookups = new ArrayList<>();
@@ -70,6 +74,11 @@ public abstract class InMemoryPartition implements Partition {
     @Override
     public boolean isLeadershipConfirmed() {
         return isLeader() && leadershipConfirmed;
+    }
+
+    @Override
+    public boolean confirmLeadershipAfter(long timeNanos) {
+        return isLeadershipConfirmed() && followersAnswer;
     }
 
     @Override

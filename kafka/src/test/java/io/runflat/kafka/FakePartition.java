@@ -36,6 +36,9 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     /** Whether batches wait for {@link #appendHeldBatches}, as they do for a slow disk. */
     boolean holdsBatches;
 
+    /** Whether a read delivers its batches in one range, as the log does for those of one chunk. */
+    boolean joinsBatches;
+
     String followerReadRack;
     /** Null while it equals the log start. */
     Long committedStartOffset;
@@ -87,6 +90,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
 
     @Override
     protected void deliverBatches(List<ByteBuf> selected, BatchSink sink) {
+        if (joinsBatches) {
+            ByteBuf range = Unpooled.copiedBuffer(selected.toArray(ByteBuf[]::new));
+            sink.acceptBatches(range, 0, range.readableBytes(), RecordBatches.getEndOffset(selected.getLast(), 0));
+            return;
+        }
         selected.forEach(
                 batch -> sink.acceptBatches(batch, 0, batch.readableBytes(), RecordBatches.getEndOffset(batch, 0)));
     }

@@ -30,6 +30,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchSessionTest {
+    /** The read itself, and the verification of its result. */
+    private static final int ACCESSES_PER_READ = 2;
+
     private static final int PARTITION_COUNT = 30;
 
     @AutoClose
@@ -54,7 +57,7 @@ class FetchSessionTest {
         assertThat(listPartitions(sendInSession(createFetch(topic, createPosition(7, 1)))))
                 .isEmpty();
 
-        assertThat(countAccesses() - initialAccessCount).isEqualTo(1);
+        assertThat(countAccesses() - initialAccessCount).isEqualTo(ACCESSES_PER_READ);
     }
 
     @Test
@@ -86,7 +89,7 @@ class FetchSessionTest {
                 .hasSize(PARTITION_COUNT)
                 .flatExtracting(TestRequests::listOffsets)
                 .hasSize(1);
-        assertThat(countAccesses() - initialAccessCount).isEqualTo(1);
+        assertThat(countAccesses() - initialAccessCount).isEqualTo(ACCESSES_PER_READ);
         assertThat(listPartitions(
                         client.callApi(createFetch(topic, createPosition(1, 0)), 11, FetchResponseData.class)))
                 .hasSize(1);

@@ -9,8 +9,11 @@ import static io.runflat.kafka.TestRequests.listPartitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.ReadStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -288,9 +292,136 @@ class FetchTest {
 
         assertThat(listOffsets(fetchFromRack("a", 1))).containsExactly(1L);
         assertThat(getError(fetchFromRack("a", 3))).isEqualTo(Errors.NONE);
-        assertThat(List.of(fetchFromRack("a", 0), fetchFromRack("a", 4), fetchFromRack("b", 1), fetchFromRack("", 1)))
-                .extracting(result -> getError(result))
-                .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(List.of(fetchFromRack("a", 0), fetchFromRack("a", 4), fetchFromRack("b", 1)))
+                .allSatisfy(result -> assertRedirected(result, 2));
+        assertThat(getError(fetchFromRack("", 1))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void followerRedirectsAWaitingFetchWhenItLeavesTheIsr() {
+        addBatches(0, 10);
+        broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH);
+        partition.followerReadRack = "a";
+        client.sendRequest(
+                createFetch(topic, createPosition(0, 0)).setMinBytes(1000).setRackId("a"), 11);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        partition.followerReadRack = null;
+        partition.notifyListeners();
+
+        assertThat(client.hasResponseWithin(1)).isTrue();
+        assertRedirected(receiveResults().getFirst(), 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitingFetchDiscardsRecordsThatWereDeleted(boolean isFollower) {
+        addBatches(0, 10, 10);
+        if (isFollower) {
+            broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH);
+            partition.followerReadRack = "a";
+        }
+        client.sendRequest(
+                createFetch(topic, createPosition(0, 0)).setMinBytes(1000).setRackId("a"), 18);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        partition.startOffset = 1;
+        if (!isFollower) {
+            partition.notifyListeners();
+        }
+
+        PartitionData result = receiveResults().getFirst();
+        assertThat(listOffsets(result)).isEmpty();
+        assertThat(getError(result)).isEqualTo(isFollower ? Errors.NONE : Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void waitingFetchDiscardsRecordsWhenTheLeaseEnds() {
+        addBatches(0, 10);
+        client.sendRequest(createFetch(topic, createPosition(0, 0)).setMinBytes(1000), 18);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        partition.leadershipConfirmed = false;
+
+        PartitionData result = receiveResults().getFirst();
+        assertThat(listOffsets(result)).isEmpty();
+        assertThat(getError(result)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    /** Offset 0 has the last record, 1 is the high watermark, and 5 is above the log end. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 5})
+    void reportsTheLogEndOnlyAfterAConfirmationForThatRequest(long offset) {
+        addBatches(0, 10);
+        FetchRequestData request = createFetch(topic, createPosition(0, offset)).setMaxWaitMs(0);
+        PartitionData expected = sendFetch(request, 11).getFirst();
+        partition.followersAnswer = false;
+
+        PartitionData unconfirmed = sendFetch(request, 11).getFirst();
+        assertThat(getError(unconfirmed)).isEqualTo(Errors.NONE);
+        assertThat(unconfirmed.highWatermark()).isEqualTo(-1);
+
+        client.sendRequest(request, 11);
+        assertThat(client.hasResponseWithin(2)).isFalse();
+        partition.followersAnswer = true;
+        assertThat(client.hasResponseWithin(2)).isTrue();
+        assertThat(receiveResults()).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsAGapBatchOnlyInsteadOfRecords(boolean joinsBatches) {
+        addGaps(2);
+        addBatches(0, 10);
+        addGaps(2);
+        addBatches(0, 10);
+        addGaps(2);
+        partition.commitBatches();
+        partition.joinsBatches = joinsBatches;
+
+        assertThat(listBatchEndOffsets(fetchOffset(0))).containsExactly(3L, 6L);
+        assertThat(listBatchEndOffsets(fetchOffset(6))).containsExactly(8L);
+    }
+
+    @Test
+    void advancesOverGapsThatPrecedeASlowDiskRead() {
+        addGaps(3);
+        partition.commitBatches();
+        client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
+        assertThat(client.hasResponseWithin(10)).isFalse();
+        partition.readStatus = ReadStatus.PENDING;
+        addBatches(0, 10);
+        assertThat(listBatchEndOffsets(receiveResults().getFirst())).containsExactly(3L);
+
+        // A client that repeats its offset does not need the gaps to be read again.
+        assertThat(listBatchEndOffsets(fetchOffset(0))).containsExactly(3L);
+        broker.setLeader(topic, 0, TestBroker.BROKER_ID, TestBroker.LEADER_EPOCH + 1);
+        assertThat(listBatchEndOffsets(fetchOffset(0))).isEmpty();
+    }
+
+    private void addGaps(int gapCount) {
+        for (int count = 0; count < gapCount; count++) {
+            ByteBuf gap = Unpooled.buffer();
+            RecordBatches.writeEmptyBatch(gap, TestBroker.LEADER_EPOCH, partition.getLogEndOffset(), 1);
+            partition.batches.add(gap);
+        }
+    }
+
+    private static List<Long> listBatchEndOffsets(PartitionData result) {
+        List<Long> endOffsets = new ArrayList<>();
+        ((MemoryRecords) result.records()).batches().forEach(batch -> {
+            batch.ensureValid();
+            endOffsets.add(batch.nextOffset());
+        });
+        return endOffsets;
+    }
+
+    /** Most clients ignore the preferred replica of a result with an error. */
+    private static void assertRedirected(PartitionData result, int leaderId) {
+        assertThat(getError(result)).isEqualTo(Errors.NONE);
+        assertThat(result.preferredReadReplica()).isEqualTo(leaderId);
+        assertThat(result.highWatermark()).isEqualTo(-1);
+        assertThat(listOffsets(result)).isEmpty();
     }
 
     @Test
@@ -322,9 +453,7 @@ class FetchTest {
         FetchPartition position = createPosition(0, 0).setCurrentLeaderEpoch(TestBroker.LEADER_EPOCH);
         FetchRequestData request = createFetch(topic, position).setRackId("a");
 
-        PartitionData result = sendFetch(request, 18).getFirst();
-        assertThat(getError(result)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
-        assertThat(result.preferredReadReplica()).isEqualTo(3);
+        assertRedirected(sendFetch(request, 18).getFirst(), 3);
 
         broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH + 1);
         assertThat(sendFetch(request, 18).getFirst().preferredReadReplica()).isEqualTo(-1);
@@ -360,6 +489,19 @@ class FetchTest {
 
         assertThat(listOffsets(sendFetch(request, 12).getFirst())).containsExactly(0L);
         assertThat(getError(sendFetch(request, 13).getFirst())).isEqualTo(Errors.UNKNOWN_TOPIC_ID);
+    }
+
+    @Test
+    void releasesAnUnconfirmedFetchWhenTheClientDisconnects() {
+        addBatches(0, 10);
+        partition.followersAnswer = false;
+        client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
+        assertThat(client.hasResponseWithin(200)).isFalse();
+
+        client.channel.finishAndReleaseAll();
+        broker.scheduler.runForMs(1);
+
+        assertThat(broker.process.getAllocatedBytes()).isZero();
     }
 
     @Test

@@ -210,6 +210,43 @@ class OffsetQueryTest {
                 .isEqualTo(Errors.INVALID_TOPIC_EXCEPTION.code());
     }
 
+    @Test
+    void replacedLeaderDeniesNoRecordDuringItsLease() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        partition.followersAnswer = false;
+
+        assertThat(listOffset(2, 11).offset()).isEqualTo(1);
+        assertThat(List.of(-1L, -3L, 4L))
+                .extracting(timestamp -> listOffset(timestamp, 11).errorCode())
+                .containsOnly(Errors.OFFSET_NOT_AVAILABLE.code());
+        assertThat(List.of(-1L, 4L))
+                .extracting(offset -> deleteRecords("events", offset).errorCode())
+                .containsOnly(Errors.LEADER_NOT_AVAILABLE.code());
+        assertThat(partition.startOffset).isZero();
+        assertThat(List.of(5, 6))
+                .extracting(epoch -> queryEpochEnd(epoch, 4).errorCode())
+                .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedDeletionHasNoEffectAfterItsClientClosesOrItsTimeout(boolean closesConnection) {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        broker.process.pause();
+        client.sendRequest(createDeletion("events", -1).setTimeoutMs(1_000), 2);
+        if (closesConnection) {
+            var _ = client.channel.close();
+        } else {
+            broker.scheduler.runForMs(1_001);
+        }
+        broker.process.resume();
+        broker.scheduler.runForMs(1_000);
+
+        assertThat(partition.startOffset).isZero();
+    }
+
     private ListOffsetsPartitionResponse listOffset(long timestamp, int version) {
         var topicData = new ListOffsetsRequestData.ListOffsetsTopic()
                 .setName(topic.name())
@@ -220,6 +257,11 @@ class OffsetQueryTest {
     }
 
     private String describeEpochEnd(int epoch, int version) {
+        var end = queryEpochEnd(epoch, version);
+        return end.leaderEpoch() + ":" + end.endOffset();
+    }
+
+    private OffsetForLeaderEpochResponseData.EpochEndOffset queryEpochEnd(int epoch, int version) {
         var request = new OffsetForLeaderEpochRequestData();
         var partitionData = new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(epoch);
         request.topics()
@@ -227,16 +269,18 @@ class OffsetQueryTest {
                         .setTopic(topic.name())
                         .setPartitions(List.of(partitionData)));
         var response = client.callApi(request, version, OffsetForLeaderEpochResponseData.class);
-        var end = response.topics().find(topic.name()).partitions().getFirst();
-        return end.leaderEpoch() + ":" + end.endOffset();
+        return response.topics().find(topic.name()).partitions().getFirst();
     }
 
     private DeleteRecordsResponseData.DeleteRecordsPartitionResult deleteRecords(String topicName, long offset) {
+        var response = client.callApi(createDeletion(topicName, offset), 2, DeleteRecordsResponseData.class);
+        return response.topics().find(topicName).partitions().find(0);
+    }
+
+    private static DeleteRecordsRequestData createDeletion(String topicName, long offset) {
         var topicData = new DeleteRecordsRequestData.DeleteRecordsTopic()
                 .setName(topicName)
                 .setPartitions(List.of(new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(offset)));
-        var response = client.callApi(
-                new DeleteRecordsRequestData().setTopics(List.of(topicData)), 2, DeleteRecordsResponseData.class);
-        return response.topics().find(topicName).partitions().find(0);
+        return new DeleteRecordsRequestData().setTopics(List.of(topicData));
     }
 }

@@ -41,14 +41,6 @@ public interface Partition {
         return isLeadershipConfirmed();
     }
 
-    /**
-     * Returns whether {@code offset}, which is above the log end, is known not to exist on a later leader either. If not, it
-     * asks its followers, and the listeners run when another call is useful.
-     */
-    default boolean confirmOutOfRange(long offset) {
-        return isLeadershipConfirmed();
-    }
-
     /** Returns whether an imminent election may make this replica the leader, so that a request should wait briefly. */
     boolean isLeadershipExpected();
 

@@ -12,23 +12,24 @@ class LeadershipConfirmationTest {
     private final TestBroker leader = cluster.getBroker(1);
 
     @Test
-    void offsetIsOutOfRangeOnlyAfterARoundTrip() {
-        TestBroker first = cluster.getBroker(1);
+    void replacedLeaderIsNotConfirmedForALaterRequest() {
         cluster.scheduler.runForMs(10);
-        assertThat(confirmOutOfRange(first)).isFalse();
-        assertThat(confirmOutOfRange(first)).isTrue();
+        long earlierNanos = leader.process.getMonotonicNanos();
+        assertThat(confirmLeadershipAfter(earlierNanos)).isFalse();
+        assertThat(confirmLeadershipAfter(earlierNanos)).isTrue();
 
         cluster.isolate(1);
         cluster.electLeader(2, List.of(2, 3), 2, 3);
         cluster.commitValues(1, 2);
-        assertThat(first.getPartition().isLeadershipConfirmed()).isTrue();
-        assertThat(confirmOutOfRange(first)).isFalse();
-        assertThat(confirmOutOfRange(first)).isFalse();
+        long laterNanos = leader.process.getMonotonicNanos();
+        assertThat(isConfirmed()).isTrue();
+        assertThat(confirmLeadershipAfter(laterNanos)).isFalse();
+        assertThat(confirmLeadershipAfter(laterNanos)).isFalse();
     }
 
-    private boolean confirmOutOfRange(TestBroker broker) {
+    private boolean confirmLeadershipAfter(long timeNanos) {
         AtomicBoolean result = new AtomicBoolean();
-        broker.execute(() -> result.set(broker.getPartition().confirmOutOfRange(2)));
+        leader.execute(() -> result.set(leader.getPartition().confirmLeadershipAfter(timeNanos)));
         cluster.scheduler.runForMs(20);
         return result.get();
     }

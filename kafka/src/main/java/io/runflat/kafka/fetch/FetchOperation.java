@@ -1,17 +1,19 @@
 package io.runflat.kafka.fetch;
 
+import io.runflat.common.Clock;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shard;
+import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One Fetch request. It moves from shard to shard, visiting only those with partitions to read, so one thread at a time
- * owns it and the byte limits are exact. After each pass it either responds, from whichever shard it is on, or parks in
+ * owns it and the byte limits are exact. After each pass it either passes its results to a {@link ResultVerifier}, or parks in
  * the session until a shard or the timer takes it.
  */
 final class FetchOperation {
@@ -39,6 +41,8 @@ final class FetchOperation {
     private final RecordBuffer buffer;
     private final PartitionReader partitionReader;
     private final int minBytes;
+    private final Clock clock;
+    private final long arrivalNanos;
 
     /** Whether the response must have no records, because the client's quota has a deficit. */
     private final boolean isThrottled;
@@ -62,6 +66,8 @@ final class FetchOperation {
         this.response = response;
         this.connection = connection;
         this.memory = memory;
+        this.clock = connection.getShard().getLoop().getClock();
+        this.arrivalNanos = clock.getMonotonicNanos();
         this.buffer = new RecordBuffer(connection.getChannel().alloc(), memory);
         this.partitionReader = new PartitionReader(buffer, session.getRackRouter());
         this.maxBytes = isThrottled ? 0 : Math.clamp(data.maxBytes(), 0, MAX_RESPONSE_BYTES);
@@ -142,7 +148,7 @@ final class FetchOperation {
             if (limited) {
                 session.rotateShards();
             }
-            response.sendResponse(session, buffer);
+            verifyResults(currentIndex);
             return;
         }
         // Once parked, another thread may own the operation, so only volatile and final fields are read.
@@ -151,6 +157,18 @@ final class FetchOperation {
                 && session.getParkedOperation().compareAndSet(this, null)) {
             readers.get(currentIndex).getFlow().execute(() -> resumeOnShard(currentIndex));
         }
+    }
+
+    /**
+     * A full response repeats the high watermarks of its idle partitions, which an earlier request has confirmed. They are
+     * confirmed again unless that would delay the records of other partitions.
+     */
+    private void verifyResults(int currentIndex) {
+        Collection<FetchSessionPartition> partitions = response.isIncremental() || buffer.getSizeBytes() > 0
+                ? session.getVisitedPartitions()
+                : session.getPartitions();
+        new ResultVerifier(session, partitions, clock, arrivalNanos, () -> response.sendResponse(session, buffer))
+                .startRound(currentIndex);
     }
 
     /** Each connection could otherwise exceed the exhausted pool by one batch of any size. */

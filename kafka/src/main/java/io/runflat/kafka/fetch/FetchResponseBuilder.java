@@ -107,13 +107,16 @@ final class FetchResponseBuilder {
         if (!clientRack.isEmpty()) {
             // After an error from a follower, librdkafka 2.14 moves the partition back to the old leader. A hint in the
             // same response races with that move and can leave the partition there until the next election.
-            // A Metadata response can do the same. The client then knows the leader but ignores this error, so only a
-            // preferred replica, which it handles before the error, moves it there.
+            // A preferred replica moves a client off the follower. KafkaJS, librdkafka 2.0 and Java 3.2 stay there
+            // after
+            // the error, and only librdkafka reads the preferred replica of a result that has one.
+            int clientEpoch = partition.getPosition().currentLeaderEpoch();
             if (hint != null
-                    && hint.leaderEpoch() == partition.getPosition().currentLeaderEpoch()
+                    && (clientEpoch < 0 || clientEpoch == hint.leaderEpoch())
                     && data.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
                     && hint.leader().id() != brokerId) {
-                data.setPreferredReadReplica(hint.leader().id());
+                data.setErrorCode(Errors.NONE.code())
+                        .setPreferredReadReplica(hint.leader().id());
             }
             return;
         }

@@ -48,6 +48,11 @@ final class FetchSession {
     private final Map<Key, FetchSessionPartition> partitions = new LinkedHashMap<>();
     private final AtomicReference<@Nullable FetchOperation> parkedOperation = new AtomicReference<>();
 
+    /** Starts the next round of a waiting {@link ResultVerifier}, from any thread. */
+    private final AtomicReference<@Nullable Runnable> parkedVerification = new AtomicReference<>();
+
+    private volatile boolean closed;
+
     /** The partitions that have a result in the current request, or had one in the last request. */
     private List<FetchSessionPartition> visitedPartitions = new ArrayList<>();
 
@@ -92,6 +97,27 @@ final class FetchSession {
 
     AtomicReference<@Nullable FetchOperation> getParkedOperation() {
         return parkedOperation;
+    }
+
+    /** Keeps {@code nextRound} until {@link #resumeVerification} or {@link #close}. The caller no longer owns the session. */
+    void parkVerification(Runnable nextRound) {
+        parkedVerification.set(nextRound);
+        if (closed) {
+            resumeVerification();
+        }
+    }
+
+    /** Thread-safe. */
+    void resumeVerification() {
+        Runnable nextRound = parkedVerification.getAndSet(null);
+        if (nextRound != null) {
+            nextRound.run();
+        }
+    }
+
+    /** Thread-safe. */
+    boolean isClosed() {
+        return closed;
     }
 
     /** Returns how many partitions {@link #applyRequest} would visit, unless the permissions have changed. */
@@ -174,6 +200,8 @@ final class FetchSession {
 
     /** Runs on the connection's loop, also while another thread owns the session. */
     void close() {
+        closed = true;
+        resumeVerification();
         memory.releaseBytes(chargedBytes);
         readers.forEach(reader -> reader.getFlow().execute(reader::close));
     }

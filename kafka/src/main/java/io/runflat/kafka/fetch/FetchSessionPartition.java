@@ -1,6 +1,9 @@
 package io.runflat.kafka.fetch;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.PartitionId;
+import io.runflat.common.RecordBatches;
 import io.runflat.kafka.network.BufferedRecords;
 import io.runflat.kafka.protocol.TopicReference;
 import java.util.List;
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** One partition of a session: the client's position and the result of the current request. Owned like its session. */
 final class FetchSessionPartition {
     static final long UNKNOWN_OFFSET = -1;
+
+    /** A gap batch, and the leader epoch of the replica when it was read. */
+    record Gap(int batchEpoch, long baseOffset, long endOffset, int replicaEpoch) {}
 
     private final TopicReference topic;
     private final @Nullable PartitionId partitionId;
@@ -32,6 +38,9 @@ final class FetchSessionPartition {
     private @Nullable PartitionData result;
     private @Nullable BufferedRecords records;
     private long readOffset;
+
+    /** The last of the gaps that start at the fetch offset. It outlasts a request while the client repeats that offset. */
+    private @Nullable Gap leadingGap;
 
     /** {@code partitionId} is null if the partition does not exist or the client may not read it. */
     FetchSessionPartition(TopicReference topic, @Nullable PartitionId partitionId, FetchPartition position) {
@@ -55,6 +64,9 @@ final class FetchSessionPartition {
 
     void setPosition(FetchPartition newPosition) {
         verified &= newPosition.currentLeaderEpoch() == position.currentLeaderEpoch();
+        if (newPosition.fetchOffset() != position.fetchOffset()) {
+            leadingGap = null;
+        }
         position = newPosition;
     }
 
@@ -105,9 +117,40 @@ final class FetchSessionPartition {
         return records == null ? 0 : records.sizeInBytes();
     }
 
+    /** Returns whether the result has records, or a gap batch instead. */
+    boolean hasRecords() {
+        return result != null && readOffset > position.fetchOffset();
+    }
+
+    /** Returns whether the result tells the client that no further record is committed. */
+    boolean hasReachedHighWatermark() {
+        return highWatermark != UNKNOWN_OFFSET && readOffset >= highWatermark;
+    }
+
     /** Continues after offsets that have no records. */
-    void skipGap(long endOffset) {
-        readOffset = endOffset;
+    void skipGap(Gap gap) {
+        readOffset = gap.endOffset();
+        if (records == null) {
+            leadingGap = gap;
+        }
+    }
+
+    /**
+     * Continues after the gaps that earlier requests for this fetch offset have read, because KafkaJS does not advance past a
+     * gap batch. A forced election may reuse their offsets, so {@code replicaEpoch} must not have changed.
+     */
+    void skipKnownGaps(int replicaEpoch) {
+        if (leadingGap != null && leadingGap.replicaEpoch() == replicaEpoch) {
+            readOffset = Math.max(readOffset, leadingGap.endOffset());
+        }
+    }
+
+    /** Withdraws what this request has read. */
+    void discardRecords() {
+        markUnverified();
+        records = null;
+        leadingGap = null;
+        readOffset = position.fetchOffset();
     }
 
     /** Returns the destination of batches that end at {@code endOffset}. */
@@ -152,8 +195,16 @@ final class FetchSessionPartition {
         }
     }
 
+    /** librdkafka resets its position only if it is not above the high watermark, or if it takes the broker for the leader. */
+    void setBelowLogStartError() {
+        long knownHighWatermark = highWatermark;
+        discardRecords();
+        setError(Errors.OFFSET_OUT_OF_RANGE);
+        highWatermark = knownHighWatermark;
+    }
+
     void setPreferredReplica(int brokerId) {
-        verified = false;
+        markUnverified();
         if (result != null) {
             result.setPreferredReadReplica(brokerId);
         }
@@ -171,6 +222,9 @@ final class FetchSessionPartition {
     @Nullable
     PartitionData takeResult(boolean required) {
         PartitionData data = null;
+        if (records == null && leadingGap != null && hasRecords() && !hasFailed()) {
+            records = createGapRecords(leadingGap);
+        }
         if (required || offsetsUnreported || records != null || hasFailed()) {
             data = result == null ? new PartitionData() : result;
             // There are no transactions, so the last stable offset is the high watermark.
@@ -184,5 +238,14 @@ final class FetchSessionPartition {
         result = null;
         records = null;
         return data;
+    }
+
+    private static BufferedRecords createGapRecords(Gap gap) {
+        ByteBuf batch = Unpooled.buffer(RecordBatches.HEADER_SIZE);
+        RecordBatches.writeEmptyBatch(
+                batch, gap.batchEpoch(), gap.baseOffset(), Math.toIntExact(gap.endOffset() - gap.baseOffset()));
+        BufferedRecords gapRecords = new BufferedRecords();
+        gapRecords.addRange(batch, 0, batch.readableBytes());
+        return gapRecords;
     }
 }

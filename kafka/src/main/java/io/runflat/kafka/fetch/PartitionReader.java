@@ -25,14 +25,14 @@ final class PartitionReader implements BatchSink {
         LIMITED,
         /** A disk read is in progress. */
         PENDING,
-        /** The client must act on an error, a divergence or a preferred replica. */
+        /** The client must act on an error, a divergence, a preferred replica or a position above the log end. */
         FAILED
     }
 
     private final RecordBuffer buffer;
     private final RackRouter rackRouter;
     private @Nullable FetchSessionPartition target;
-    private long targetEndOffset;
+    private int targetEpoch;
 
     PartitionReader(RecordBuffer buffer, RackRouter rackRouter) {
         this.rackRouter = rackRouter;
@@ -70,10 +70,11 @@ final class PartitionReader implements BatchSink {
         long startOffset = replica.getCommittedLogStartOffset();
         partition.setOffsets(
                 markerCommitted ? replica.getHighWatermark() : FetchSessionPartition.UNKNOWN_OFFSET, startOffset);
-        if (partition.getReadOffset() < Math.max(startOffset, 0)) {
-            return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
+        if (position.fetchOffset() < Math.max(startOffset, 0)) {
+            partition.setBelowLogStartError();
+            return Result.FAILED;
         }
-        if (partition.getReadOffset() < replica.getLogStartOffset()) {
+        if (position.fetchOffset() < replica.getLogStartOffset()) {
             // An election could still undo this deletion.
             CodeProbes.recordHit("kafka.fetch_waits_for_log_start");
             return Result.COMPLETE;
@@ -84,12 +85,8 @@ final class PartitionReader implements BatchSink {
             return Result.FAILED;
         }
         if (markerCommitted && partition.getReadOffset() > replica.getLogEndOffset()) {
-            if (replica.confirmOutOfRange(partition.getReadOffset())) {
-                return failPartition(partition, Errors.OFFSET_OUT_OF_RANGE);
-            }
-            CodeProbes.recordHit("kafka.fetch_above_end_unconfirmed");
-            partition.markUnverified();
-            return Result.COMPLETE;
+            // ResultVerifier decides on OFFSET_OUT_OF_RANGE, since a later leader may have that offset.
+            return Result.FAILED;
         }
         int followerId =
                 partition.getRecordBytes() == 0 ? rackRouter.selectFollower(shard, replica) : PartitionInfo.NO_BROKER;
@@ -101,18 +98,28 @@ final class PartitionReader implements BatchSink {
         return readBatches(partition, replica, responseLimitBytes, allowsOversize);
     }
 
+    /** A response has a gap batch only instead of records: KafkaJS ignores gap batches, and kafka-go fails on two in a row. */
     @Override
     public void acceptBatches(ByteBuf source, int index, int length, long endOffset) {
         FetchSessionPartition partition = Objects.requireNonNull(target);
-        // KafkaJS repeats a fetch whose response has no record, so a response starts with a gap only at the end of the
-        // log.
-        if (length == RecordBatches.HEADER_SIZE
-                && partition.getRecordBytes() == 0
-                && endOffset < targetEndOffset
-                && RecordBatches.isGap(source, index)) {
-            partition.skipGap(endOffset);
-        } else {
-            buffer.addBatches(source, index, length, partition.extendRecords(endOffset));
+        int endIndex = index + length;
+        int runIndex = index;
+        for (int next = index; next < endIndex; next += RecordBatches.getSize(source, next)) {
+            if (RecordBatches.isGap(source, next)) {
+                long baseOffset = RecordBatches.getBaseOffset(source, next);
+                if (runIndex < next) {
+                    buffer.addBatches(source, runIndex, next - runIndex, partition.extendRecords(baseOffset));
+                }
+                partition.skipGap(new FetchSessionPartition.Gap(
+                        RecordBatches.getLeaderEpoch(source, next),
+                        baseOffset,
+                        RecordBatches.getEndOffset(source, next),
+                        targetEpoch));
+                runIndex = next + RecordBatches.HEADER_SIZE;
+            }
+        }
+        if (runIndex < endIndex) {
+            buffer.addBatches(source, runIndex, endIndex - runIndex, partition.extendRecords(endOffset));
         }
     }
 
@@ -123,9 +130,10 @@ final class PartitionReader implements BatchSink {
     private Result readAsFollower(
             FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
         long offset = partition.getReadOffset();
-        if (offset < replica.getLogStartOffset()
+        if (partition.getPosition().fetchOffset() < replica.getLogStartOffset()
                 || offset > replica.getLogEndOffset()
                 || findDivergence(partition, replica) != null) {
+            partition.discardRecords();
             return failPartition(partition, Errors.NOT_LEADER_OR_FOLLOWER);
         }
         // The client can be ahead of the high watermark that this replica has learned.
@@ -152,7 +160,8 @@ final class PartitionReader implements BatchSink {
     private Result readBatches(
             FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
         target = partition;
-        targetEndOffset = replica.getHighWatermark();
+        targetEpoch = replica.getInfo().leaderEpoch();
+        partition.skipKnownGaps(targetEpoch);
         int partitionLimitBytes = Math.max(partition.getPosition().partitionMaxBytes(), 0);
         while (partition.getReadOffset() < replica.getHighWatermark()) {
             int responseBytes = buffer.getSizeBytes();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardReader {
     /** The most partitions that one task subscribes to, reads or releases. */
-    private static final int SLICE_PARTITION_COUNT = 512;
+    static final int SLICE_PARTITION_COUNT = 512;
 
     private static final long NOT_NOTIFIED = Long.MIN_VALUE;
 
@@ -57,6 +57,11 @@ final class ShardReader {
         this.flow = flow;
         this.backgroundFlow = backgroundFlow;
         this.parkedOperation = parkedOperation;
+    }
+
+    /** Thread-safe. */
+    Shard getShard() {
+        return shard;
     }
 
     /** Runs the session's tasks on the shard, in fair order with other connections. Thread-safe. */

@@ -49,8 +49,12 @@ final class LeaderCall {
         return shard.getLoop();
     }
 
-    long getStartNanos() {
-        return startNanos;
+    /**
+     * Returns whether {@code leader} is known to have led after this call's start. A lease does not delay an election, so
+     * every answer that depends on the end of the log needs this.
+     */
+    boolean confirmLeadership(Partition leader) {
+        return leader.confirmLeadershipAfter(startNanos);
     }
 
     boolean isComplete() {

@@ -1,6 +1,7 @@
 package io.runflat.kafka.offset;
 
 import io.runflat.common.LogPosition;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -14,6 +15,7 @@ import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
 import io.runflat.storage.OffsetRange;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -78,15 +80,24 @@ public final class LogRangeApis implements ApiFamily {
                         partition.partition(),
                         partition.currentLeaderEpoch(),
                         error -> result.setErrorCode(error.code()),
-                        (leader, call) -> call.completeWithResult(() -> {
-                            LogPosition end = findEpochEnd(leader, partition.leaderEpoch(), version);
-                            if (end != null) {
-                                result.setLeaderEpoch(end.epoch()).setEndOffset(end.offset());
-                            }
-                        }));
+                        (leader, call) -> answerEpochQuery(leader, call, partition.leaderEpoch(), version, result));
             }
         }
         calls.startCalls(RequestTimeouts.DEFAULT_MS);
+    }
+
+    private static void answerEpochQuery(
+            Partition leader, LeaderCall call, int epoch, short version, EpochEndOffset result) {
+        if (!call.confirmLeadership(leader)) {
+            call.retryOrFail(Errors.NOT_LEADER_OR_FOLLOWER);
+            return;
+        }
+        call.completeWithResult(() -> {
+            LogPosition end = findEpochEnd(leader, epoch, version);
+            if (end != null) {
+                result.setLeaderEpoch(end.epoch()).setEndOffset(end.offset());
+            }
+        });
     }
 
     /**
@@ -109,6 +120,7 @@ public final class LogRangeApis implements ApiFamily {
         LeaderCalls calls = new LeaderCalls(
                 shards, context.getPermissions(), AclOperation.DELETE, () -> context.sendResponse(response));
         int timeoutMs = RequestTimeouts.limitTimeout(request.timeoutMs());
+        RequestOrigin origin = context.getOrigin();
         for (DeleteRecordsTopic topic : request.topics()) {
             DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult()
                     .setPartitions(new DeleteRecordsResponseData.DeleteRecordsPartitionResultCollection(
@@ -125,20 +137,31 @@ public final class LogRangeApis implements ApiFamily {
                         partition.partitionIndex(),
                         Partition.ANY_EPOCH,
                         error -> result.setErrorCode(error.code()),
-                        (leader, call) -> advanceLogStart(leader, call, partition.offset(), timeoutMs, result));
+                        (leader, call) -> advanceLogStart(leader, call, partition.offset(), origin, timeoutMs, result));
             }
         }
-        calls.startCalls(timeoutMs);
+        // A close that arrived together with the request, as after a pause of this process, is handled before this
+        // task.
+        context.getLoop().execute(() -> calls.startCalls(timeoutMs));
     }
 
     private static void advanceLogStart(
-            Partition leader, LeaderCall call, long offset, int timeoutMs, DeleteRecordsPartitionResult result) {
+            Partition leader,
+            LeaderCall call,
+            long offset,
+            RequestOrigin origin,
+            int timeoutMs,
+            DeleteRecordsPartitionResult result) {
         long startOffset = offset == DeleteRecordsRequest.HIGH_WATERMARK ? leader.getHighWatermark() : offset;
-        if (leader.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
+        long ageNanos = call.getLoop().getClock().getMonotonicNanos() - origin.readTimeNanos();
+        if (!origin.isConnected().getAsBoolean() || ageNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
+            // The client may have written further records since, or recreated the topic.
+            call.completeWithError(Errors.REQUEST_TIMED_OUT);
+        } else if (leader.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
             call.completeWithError(Errors.INVALID_TOPIC_EXCEPTION);
         } else if (!mayDeleteRecords(leader, startOffset)) {
             call.completeWithError(Errors.POLICY_VIOLATION);
-        } else if (!leader.isMarkerCommitted()) {
+        } else if (!leader.isMarkerCommitted() || !call.confirmLeadership(leader)) {
             call.retryOrFail(Errors.LEADER_NOT_AVAILABLE);
         } else if (startOffset < 0 || startOffset > leader.getHighWatermark()) {
             call.completeWithError(Errors.OFFSET_OUT_OF_RANGE);

@@ -39,15 +39,14 @@ record OffsetLookup(
         // Until the marker commits, the high watermark may be below offsets that clients have seen.
         boolean markerCommitted = leader.isMarkerCommitted();
         if (timestamp >= 0) {
-            findBatch(leader.getLogStartOffset(), markerCommitted);
+            findBatch(leader.getLogStartOffset(), markerCommitted && call.confirmLeadership(leader));
         } else if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
             findEarliestOffset();
         } else if (timestamp == LATEST_TIERED_TIMESTAMP || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             completeLookup(NO_RECORD);
         } else if (timestamp != LATEST_TIMESTAMP && timestamp != MAX_TIMESTAMP) {
             call.completeWithError(Errors.UNSUPPORTED_VERSION);
-        } else if (!markerCommitted || !leader.confirmLeadershipAfter(call.getStartNanos())) {
-            // A lease does not delay an election, so a successor may have committed more.
+        } else if (!markerCommitted || !call.confirmLeadership(leader)) {
             retryLookup();
         } else if (timestamp == LATEST_TIMESTAMP) {
             completeLookup(new RecordPosition(
@@ -81,15 +80,15 @@ record OffsetLookup(
     }
 
     /** Continues with the next batch if all matching records are below the log start offset. */
-    private void findBatch(long fromOffset, boolean markerCommitted) {
+    private void findBatch(long fromOffset, boolean isEndConfirmed) {
         lookUpBatch(
                 callback -> leader.findBatchByTimestamp(timestamp, fromOffset, callback),
-                markerCommitted ? () -> completeSearch(NO_RECORD) : this::retryLookup,
+                isEndConfirmed ? () -> completeSearch(NO_RECORD) : this::retryLookup,
                 (batch, startOffset) -> {
                     RecordPosition record = RecordPosition.findFirstRecord(batch, timestamp, startOffset);
                     return record != null
                             ? () -> completeSearch(record)
-                            : () -> findBatch(RecordBatches.getEndOffset(batch, 0), markerCommitted);
+                            : () -> findBatch(RecordBatches.getEndOffset(batch, 0), isEndConfirmed);
                 });
     }
 

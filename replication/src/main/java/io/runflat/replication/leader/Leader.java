@@ -40,7 +40,6 @@ public final class Leader implements OutboundStream.Listener {
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
     private final ExpiryConfirmation expiry;
-    private final OutOfRangeChecks outOfRangeChecks;
     private final Handover handover;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
@@ -64,7 +63,6 @@ public final class Leader implements OutboundStream.Listener {
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
-        this.outOfRangeChecks = new OutOfRangeChecks(replica, this::confirmAfter);
         this.handover = new Handover(replica);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
@@ -93,11 +91,6 @@ public final class Leader implements OutboundStream.Listener {
     /** See {@link io.runflat.replication.Partition#confirmLeadershipAfter}. */
     public boolean confirmAfter(long timeNanos) {
         return isConfirmed() && (streams.requireFollowersAfter(timeNanos) || shard.hasLeaseFromAfter(timeNanos));
-    }
-
-    /** See {@link io.runflat.replication.Partition#confirmOutOfRange}. */
-    public boolean confirmOutOfRange(long offset) {
-        return outOfRangeChecks.confirmOffset(offset);
     }
 
     /** See {@link io.runflat.replication.Partition#delegateReads}. */

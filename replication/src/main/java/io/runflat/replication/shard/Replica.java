@@ -236,11 +236,6 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
-    public boolean confirmOutOfRange(long offset) {
-        return leader != null && leader.confirmOutOfRange(offset);
-    }
-
-    @Override
     public boolean isLeadershipExpected() {
         return (!closed && state.getInfo().handoverTarget() == state.getShard().getBrokerId())
                 || (follower != null && follower.isElectionExpected());

@@ -148,13 +148,12 @@ public final class HistoryChecker {
     public long checkFetchedBatches(PartitionId partitionId, ByteBuf source, long offset, long highWatermark) {
         long nextOffset = offset;
         for (int index = 0; index < source.writerIndex(); index += RecordBatches.getSize(source, index)) {
-            if (index == 0
-                    && compactedTopicIds.contains(partitionId.topicId())
-                    && RecordBatches.getBaseOffset(source, 0) > offset) {
+            long baseOffset = RecordBatches.getBaseOffset(source, index);
+            if (compactedTopicIds.contains(partitionId.topicId()) && baseOffset > nextOffset) {
                 // The broker has left out a gap batch.
-                nextOffset = RecordBatches.getBaseOffset(source, 0);
                 ByteBuf gap = Unpooled.buffer();
-                RecordBatches.writeEmptyBatch(gap, 0, offset, (int) (nextOffset - offset));
+                RecordBatches.writeEmptyBatch(gap, 0, nextOffset, (int) (baseOffset - nextOffset));
+                nextOffset = baseOffset;
                 keyValueChecker.checkBatch(this, gap, 0, getLog(partitionId).getEndOffset());
             }
             checkBatch(this, partitionId, source, index, source.writerIndex(), nextOffset, index == 0, highWatermark);

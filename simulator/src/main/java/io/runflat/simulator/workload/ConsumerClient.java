@@ -113,7 +113,7 @@ public final class ConsumerClient extends SimulatedClient {
             Map<Integer, FetchPartition> previous = sessionEpoch == INITIAL_EPOCH ? Map.of() : positions;
             positions = new TreeMap<>();
             for (ConsumerPartition partition : fetchable) {
-                FetchPartition position = partition.startFetch(brokerId, isFinishing() ? 1 << 20 : partitionMaxBytes);
+                FetchPartition position = partition.startFetch(isFinishing() ? 1 << 20 : partitionMaxBytes);
                 positions.put(position.partition(), position);
             }
             FetchRequestData request = createRequest(previous);
@@ -167,7 +167,9 @@ public final class ConsumerClient extends SimulatedClient {
                     "Protocol: a Fetch of partitions %s returned partitions %s",
                     positions.keySet(),
                     results.keySet());
-            positions.keySet().forEach(index -> partitions.get(index).completeFetch(results.get(index)));
+            boolean hasRecords = results.values().stream()
+                    .anyMatch(data -> data.records() != null && data.records().sizeInBytes() > 0);
+            positions.keySet().forEach(index -> partitions.get(index).completeFetch(results.get(index), hasRecords));
             if (isFinishing() && !isFinished()) {
                 // A response may hold one cold read, so one fetch per step could not read a long backlog in time.
                 runStep();

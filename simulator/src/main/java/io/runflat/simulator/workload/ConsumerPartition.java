@@ -6,14 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
-import io.runflat.metadata.PartitionInfo;
-import io.runflat.replication.Partition;
 import io.runflat.simulator.check.CommittedLog;
 import io.runflat.simulator.check.WaitChecker;
 import io.runflat.simulator.client.KafkaClient;
 import io.runflat.simulator.client.TopicMetadata;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -40,7 +37,7 @@ final class ConsumerPartition {
     private int preferredReplicaId = KafkaClient.NO_BROKER;
     private long committedOffsetAtFetch;
     private long startOffsetAtFetch;
-    private long minHighWatermark;
+    private long lastHighWatermark = -1;
     private long retryTimeMs;
     private boolean outOfRange;
     private boolean inFlight;
@@ -90,11 +87,10 @@ final class ConsumerPartition {
         return preferredReplicaId == KafkaClient.NO_BROKER ? brokerId : preferredReplicaId;
     }
 
-    FetchPartition startFetch(int brokerId, int maxBytes) {
+    FetchPartition startFetch(int maxBytes) {
         inFlight = true;
         committedOffsetAtFetch = getLog().getEndOffset();
         startOffsetAtFetch = getLog().getAcknowledgedStartOffset();
-        minHighWatermark = findMinHighWatermark(brokerId);
         finalFetch = consumer.isFinishing();
         return new FetchPartition()
                 .setPartition(index)
@@ -111,7 +107,7 @@ final class ConsumerPartition {
     }
 
     /** {@code result} is null if a fetch session has no change to report. */
-    void completeFetch(@Nullable PartitionData result) {
+    void completeFetch(@Nullable PartitionData result, boolean responseHasRecords) {
         inFlight = false;
         Errors error = result == null ? Errors.NONE : Errors.forCode(result.errorCode());
         if (error != Errors.NONE) {
@@ -123,6 +119,7 @@ final class ConsumerPartition {
             long fetchOffset = offset;
             if (result != null) {
                 readRecords(result);
+                checkHighWatermark(result, responseHasRecords && offset == fetchOffset);
             }
             // An empty response of a deposed leader is no progress.
             if (offset > fetchOffset || offset >= committedOffsetAtFetch) {
@@ -139,30 +136,27 @@ final class ConsumerPartition {
         }
     }
 
-    /** A leader that has not learned of its successor serves fetches until its lease ends, with its own high watermark. */
-    private long findMinHighWatermark(int brokerId) {
-        Partition replica = consumer.cluster.getBroker(brokerId).findPartition(partitionId);
-        PartitionInfo committed = consumer.cluster.getCommittedImage().findPartition(partitionId);
-        // The topic may have been deleted since its last election.
-        int latestEpoch = committed != null ? committed.leaderEpoch() : getLog().getLastEpoch();
-        boolean isReplacedLeader = replica != null
-                && replica.isMarkerCommitted()
-                && replica.getInfo().leaderEpoch() < latestEpoch;
-        return isReplacedLeader ? Objects.requireNonNull(replica).getHighWatermark() : committedOffsetAtFetch;
+    /**
+     * A leader that reports the end of the log has every earlier commit. A follower learns the high watermark late, and a
+     * response with the records of other partitions may repeat it for an idle one.
+     */
+    private void checkHighWatermark(PartitionData result, boolean mayRepeat) {
+        long highWatermark = result.highWatermark();
+        checkPromise(
+                highWatermark < 0
+                        || highWatermark > offset
+                        || highWatermark >= committedOffsetAtFetch
+                        || consumer.hasRack()
+                        || (mayRepeat && highWatermark == lastHighWatermark),
+                "P2: %s got high watermark %d after offset %d was committed",
+                this,
+                highWatermark,
+                committedOffsetAtFetch);
+        lastHighWatermark = highWatermark;
     }
 
     private void readRecords(PartitionData result) {
         checkPromise(result.divergingEpoch().epoch() < 0, "P2: %s has diverged: %s", this, result.divergingEpoch());
-        // A follower learns the high watermark late, and a partition without new records is not read again.
-        checkPromise(
-                result.highWatermark() < 0
-                        || consumer.hasRack()
-                        || result.highWatermark() == offset
-                        || result.highWatermark() >= minHighWatermark,
-                "P2: %s got high watermark %d after offset %d was committed",
-                this,
-                result.highWatermark(),
-                minHighWatermark);
         ByteBuf batches = result.records() instanceof MemoryRecords records
                 ? Unpooled.wrappedBuffer(records.buffer())
                 : Unpooled.EMPTY_BUFFER;
