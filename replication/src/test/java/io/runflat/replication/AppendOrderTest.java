@@ -171,6 +171,39 @@ class AppendOrderTest {
         assertThat(cluster.getBroker(2).getLog().getEndOffset()).isZero();
     }
 
+    @Test
+    void batchIsNotForwardedAfterTheTimeoutOfItsClient() {
+        cluster.electLeader(2, List.of(1, 2, 3));
+        TestBroker formerLeader = cluster.getBroker(1);
+        int timeoutMs = 30_000;
+        cluster.scheduler.runForMs(timeoutMs);
+        AppendOrigin origin = new AppendOrigin(
+                new RefusalHistory(),
+                new ClientActivity(),
+                formerLeader.process.getMonotonicMs() - timeoutMs,
+                timeoutMs,
+                Long.MAX_VALUE,
+                () -> Long.MAX_VALUE,
+                true);
+        AppendResult result = new AppendResult();
+        formerLeader.execute(() -> formerLeader
+                .getPartition()
+                .append(createBatch(1), 0, TestBroker.BATCH_SIZE, 2 * timeoutMs, new AppendCallback() {
+                    @Override
+                    public void onAppendComplete(PartitionError error, long baseOffset) {
+                        result.error = error;
+                    }
+
+                    @Override
+                    public AppendOrigin getOrigin() {
+                        return origin;
+                    }
+                }));
+
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        assertThat(cluster.getBroker(2).getLog().getEndOffset()).isZero();
+    }
+
     private void useReversingClients() {
         List.of(1, 2, 3).forEach(id -> cluster.getBroker(id).clientsReverseRetries = true);
     }
