@@ -138,6 +138,20 @@ final class RetentionSizeTest {
         storage.scheduler.runUntil(() -> log.getStartOffset() == 1, 1_000);
     }
 
+    @Test
+    void tinySegmentsGrowWithTheBacklog() {
+        log.setConfig(new LogConfig(UNLIMITED, UNLIMITED, 1, Long.MAX_VALUE));
+        for (int index = 0; index < 200; index++) {
+            storage.appendBatch(log, 100);
+        }
+        log.advanceCommittedOffset(200);
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+
+        List<HeldRange> ranges = log.getRanges().listHeldRanges();
+        assertThat(ranges).hasSizeLessThan(100);
+        assertThat(ranges.getLast().range()).isEqualTo(new OffsetRange(199, 200));
+    }
+
     private void setRetentionBytes(long retentionBytes, long minCompactionLagMs) {
         log.setConfig(new LogConfig(UNLIMITED, retentionBytes, 1 << 20, Long.MAX_VALUE, minCompactionLagMs));
     }

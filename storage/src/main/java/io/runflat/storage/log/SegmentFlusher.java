@@ -26,6 +26,7 @@ final class SegmentFlusher {
     private static final int MAX_RUNNING_FLUSHES = 32;
 
     private static final int MAX_RUNNING_FULL_RUNS = 4;
+    private static final int MAX_BACKLOG_SEGMENT_COUNT = 16;
 
     private final ShardResources shard;
     private final StorageConfig config;
@@ -115,7 +116,7 @@ final class SegmentFlusher {
         List<BatchLocation> locations = log.journal.listUnflushedLocations();
         Segment target = chooseSegment(log, locations);
         long maxBytes =
-                Math.min(2L * config.segments().flushRunBytes(), log.getConfig().segmentBytes() - target.batchBytes());
+                Math.min(2L * config.segments().flushRunBytes(), getSegmentLimitBytes(log) - target.batchBytes());
         long limitOffset = tail.getCommittedOffset();
         if (!locations.isEmpty() && log.journal.getDurableOffset() > tail.getFlushedOffset()) {
             // Other replicas may have committed a large batch before it has a location here.
@@ -149,6 +150,14 @@ final class SegmentFlusher {
         });
     }
 
+    /** A flush writes one segment, so tiny segments grow with the backlog, which would otherwise fill the directory's memory. */
+    private long getSegmentLimitBytes(JournaledLog log) {
+        long backlogShareBytes = log.state.tail.getFlushableBytes() / MAX_BACKLOG_SEGMENT_COUNT;
+        return Math.max(
+                log.getConfig().segmentBytes(),
+                Math.min(backlogShareBytes, config.segments().flushRunBytes()));
+    }
+
     private Segment chooseSegment(JournaledLog log, List<BatchLocation> locations) {
         long offset = log.state.tail.getFlushedOffset();
         Chunk chunk = log.state.tail.findChunk(offset);
@@ -157,7 +166,7 @@ final class SegmentFlusher {
         int newestFileIndex =
                 locations.stream().mapToInt(BatchLocation::getFileIndex).max().orElse(BatchLocation.NO_FILE);
         return segment != null
-                        && batchBytes <= log.getConfig().segmentBytes() - segment.batchBytes()
+                        && batchBytes <= getSegmentLimitBytes(log) - segment.batchBytes()
                         && Math.abs(shard.loop.getClock().getWallClockMs() - segment.createdMs())
                                 < log.getConfig().segmentMs()
                         && segment.canReference(newestFileIndex, config.sharing())
