@@ -115,6 +115,32 @@ class RetentionTest {
         assertStartOffsets(80);
     }
 
+    @Test
+    void backfillAdoptsNoLogStartFromBeforeAForcedElection() {
+        cluster.commitValues(1, 2, 3);
+        List.of(2, 3).forEach(cluster::waitForCatchUp);
+        // The third broker receives no further image, and so keeps the discarded history.
+        third.execute(() -> third.getLog().advanceStartOffset(3, () -> {}));
+        second.crash();
+        second.fileSystem.wipeDisk();
+        second.start();
+        // The leader still streams, but a backfill asks no fenced peer.
+        first.fenced = true;
+        first.maxCatchUpBytes = 1;
+        first.crash();
+        first.start();
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.minInsyncReplicas = 1;
+        cluster.recoveryMinInsyncReplicas = 1;
+        cluster.electLeader(1, List.of(1), 1);
+        cluster.waitUntil(first.getPartition()::isMarkerCommitted);
+        cluster.publishImage(1, 2);
+        cluster.scheduler.runForMs(5_000);
+
+        assertThat(second.getLog().getRanges().isComplete()).isFalse();
+        assertThat(second.getLog().getStartOffset()).isZero();
+    }
+
     private void configureTopic(Map<String, String> settings, int... brokerIds) {
         cluster.topicConfig = TopicConfig.create(settings, Map.of());
         cluster.publishImage(brokerIds);

@@ -83,12 +83,16 @@ public final class Follower {
         return broker != null
                 && !clientRack.isEmpty()
                 && clientRack.equals(broker.rack())
-                && stream != null
+                && isReceiving()
                 && intake.isInIsr()
                 && log.getEndEpoch() == leaderEpoch
                 && replica.getInfo().isComplete(shard.getBrokerId())
                 && shard.hasLease()
                 && !shard.areReadsStopped();
+    }
+
+    private boolean isReceiving() {
+        return stream != null && !stream.isSuspended();
     }
 
     boolean isStopped() {
@@ -118,7 +122,11 @@ public final class Follower {
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
         if (!appendedAll) {
             CodeProbes.recordHit("replication.follower_suspended");
-            unsubscribe();
+            if (intake.isInIsr()) {
+                source.suspendIntake();
+            } else {
+                unsubscribe();
+            }
             subscribeLater();
         } else if (hasMarker || length > 0) {
             source.requestReport(false);
@@ -316,7 +324,7 @@ public final class Follower {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
-        if (leader != null && intake.canMakeProgress()) {
+        if (leader != null && (intake.isInIsr() || intake.canMakeProgress())) {
             intake.clearRefusal();
             stream = receivers.subscribe(leader, kind, this, replica);
         } else {
@@ -344,10 +352,13 @@ public final class Follower {
             subscribe(getPreferredKind());
             subscribeTimeMs = shard.getTimeMs() + CLEAN_OFFSET_REFRESH_MS;
         }
-        if (stream == null && shard.getTimeMs() >= subscribeTimeMs) {
+        if (!isReceiving()
+                && shard.getTimeMs() >= subscribeTimeMs
+                && (stream == null || !intake.isInIsr() || intake.canMakeProgress())) {
+            unsubscribe();
             subscribe(getPreferredKind());
         }
-        return (stream == null || admissionDeferred) && !stopped;
+        return (!isReceiving() || admissionDeferred) && !stopped;
     }
 
     private ConnectionKind getPreferredKind() {

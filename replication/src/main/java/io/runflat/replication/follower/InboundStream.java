@@ -25,6 +25,7 @@ final class InboundStream {
     private boolean accepted;
 
     private boolean unsubscribed;
+    private boolean suspended;
     private boolean queued;
     private long leaderHighWatermark;
     private long durableStartOffset;
@@ -57,6 +58,16 @@ final class InboundStream {
             receiver.enqueueStream(this);
         }
         receiver.scheduleSend(urgent);
+    }
+
+    /** Ignores all further entries. The subscription remains, since it confirms the leadership without a controller. */
+    void suspendIntake() {
+        suspended = true;
+        requestReport(true);
+    }
+
+    boolean isSuspended() {
+        return suspended;
     }
 
     void unsubscribe() {

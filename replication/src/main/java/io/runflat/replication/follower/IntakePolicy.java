@@ -5,6 +5,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.LogStore;
@@ -50,10 +51,10 @@ final class IntakePolicy {
 
     /**
      * Returns whether the batch may be appended, and remembers a refusal. A full disk takes the uncommitted batches of earlier
-     * epochs, since the leader's marker cannot commit before them.
+     * epochs, since the leader's marker cannot commit before them. It skips the committed ones, except in the offsets topic.
      */
     boolean admitBatch(int batchBytes, boolean isCommitted) {
-        boolean blocksMarker = !isCommitted
+        boolean blocksMarker = (!isCommitted || replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME))
                 && replica.getDirectory().getHealth() == DirectoryHealth.FULL
                 && replica.getLog().getEndEpoch() < replica.getInfo().leaderEpoch();
         if (hasCapacity(batchBytes) || (blocksMarker && replica.getStore().hasMemoryCapacity(batchBytes))) {
@@ -76,7 +77,7 @@ final class IntakePolicy {
         return shouldFollow()
                 && (hasCapacity(refusedBatchBytes)
                         || hasUncommittedData()
-                        || ((inIsr || isBlockingCommit()) && refusedBatchBytes == 0));
+                        || (isBlockingCommit() && refusedBatchBytes == 0));
     }
 
     /**
@@ -103,7 +104,7 @@ final class IntakePolicy {
     /** Returns whether the high watermark cannot advance before this follower receives more. */
     private boolean isBlockingCommit() {
         PartitionInfo info = replica.getInfo();
-        return inIsr ? !hasUncommittedData() : info.isr().size() < info.minInsyncReplicas();
+        return inIsr ? !hasUncommittedData() : info.lacksWritableReplicas(replica.getShard()::findBroker);
     }
 
     private boolean hasUncommittedData() {

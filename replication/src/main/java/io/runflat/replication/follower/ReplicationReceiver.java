@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The follower's end of one connection to a leader shard. It coalesces reports and returns byte credit. */
 final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Handler {
@@ -80,6 +81,11 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     boolean hasStream(long streamId) {
         return streams.containsKey(streamId);
+    }
+
+    private @Nullable InboundStream findReceivingStream(long streamId) {
+        InboundStream stream = streams.get(streamId);
+        return stream == null || stream.isSuspended() ? null : stream;
     }
 
     void removeStream(long streamId) {
@@ -171,7 +177,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     @Override
     public void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length) {
-        InboundStream stream = streams.get(streamId);
+        InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             long previousLag = stream.getLag();
             long previousEndOffset = stream.getReplica().getLog().getEndOffset();
@@ -187,7 +193,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     @Override
     public void onSnapshotPiece(long streamId, SnapshotPiece piece) {
-        InboundStream stream = streams.get(streamId);
+        InboundStream stream = findReceivingStream(streamId);
         if (stream == null) {
             return;
         }
@@ -202,7 +208,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     @Override
     public void onSkip(long streamId, long absentBytes, long startOffset) {
-        InboundStream stream = streams.get(streamId);
+        InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.onSkip(absentBytes, startOffset);
         }
@@ -210,7 +216,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     @Override
     public void onLostRange(long streamId, LostRange lost) {
-        InboundStream stream = streams.get(streamId);
+        InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.onLostRange(lost);
         }
@@ -218,7 +224,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     @Override
     public void onLogStart(long streamId, long startOffset) {
-        InboundStream stream = streams.get(streamId);
+        InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.onLogStart(startOffset);
         }
@@ -226,7 +232,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
 
     @Override
     public void onCompactionOffsets(long streamId, long purgeOffset, long cleanOffset) {
-        InboundStream stream = streams.get(streamId);
+        InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.getFollower().onCompactionOffsets(purgeOffset, cleanOffset);
         }
@@ -248,7 +254,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     }
 
     private void changeRetries(long streamId, Consumer<AwaitedRetries> change) {
-        InboundStream stream = streams.get(streamId);
+        InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             change.accept(stream.getReplica().getAwaitedRetries());
         }

@@ -1,5 +1,7 @@
 package io.runflat.replication.leader;
 
+import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.state.ReplicaState;
@@ -25,6 +27,7 @@ final class TailJoinPolicy {
         PartitionLog log = replica.getLog();
         return hasTimedOut(replica.getShard(), follower)
                 || !replica.getInfo().shouldBackfill(follower.brokerId)
+                || hasFullDirectory(replica.getShard(), follower)
                 || hasAbsentRangeAbove(log, nextOffset)
                 || nextOffset < log.getRanges().getCompactedEndOffset()
                 || log.getRanges().estimateBytes(nextOffset, log.getCommittedOffset())
@@ -42,6 +45,14 @@ final class TailJoinPolicy {
                 && !follower.isRequired()
                 && replica.getShard().getImage().clusterVersion() >= ClusterVersion.SLOTS
                 && !replica.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME);
+    }
+
+    /** Such a follower refuses committed batches, but can store the skip and the epoch marker. */
+    private static boolean hasFullDirectory(ShardContext shard, ReplicaProgress follower) {
+        BrokerInfo broker = shard.findBroker(follower.brokerId);
+        return broker != null
+                && follower.subscription != null
+                && broker.getDirectoryHealth(follower.subscription.directoryId()) == DirectoryHealth.FULL;
     }
 
     private static boolean hasTimedOut(ShardContext shard, ReplicaProgress follower) {

@@ -64,7 +64,9 @@ final class RangePeers {
     boolean hasSameHistory(int peerId) {
         PartitionInfo info = replica.getInfo();
         return info.forcedElectionEpoch() < 0
-                || (info.isr().contains(peerId) && replica.getLog().getEndEpoch() >= info.forcedElectionEpoch());
+                || (info.isr().contains(peerId)
+                        && isAdmitted(peerId)
+                        && replica.getLog().getEndEpoch() >= info.forcedElectionEpoch());
     }
 
     /** Returns whether the metadata says that the peer may not answer, although it is not fenced. */

@@ -1,0 +1,14 @@
+# Without a controller, a follower's full directory stopped the reads
+
+A tester (a model) filled a follower while no controller ran, and Produce and ListOffsets failed.
+
+**Cause.** The follower unsubscribed after refusing a batch. Without a lease, the leader needs a stream to every ISR member to confirm its leadership.
+
+**Fix.** An ISR member that refuses a batch keeps its subscription, and ignores its entries until it has capacity.
+
+Writes still fail retriably: each ISR member must receive a record, and only a controller can remove one. Taking records into memory was rejected. Their flushes would use up the reserve in which
+a full directory stores markers and checkpoints, and writes would stop anyway.
+
+**Tests.** `FullFollowerTest.fullFollowerConfirmsTheLeaderWithoutAController`.
+
+**Cost.** The leader sends data that the follower ignores, until it removes that follower.
