@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
+import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
@@ -68,6 +69,24 @@ class BrokerStartupTest {
         TestBroker duplicate = startDuplicate(TestCluster.CLUSTER_ID);
         assertRefusesToStart(duplicate, "Another running broker has node.id=1");
         assertThat(cluster.log.committed).hasSize(entryCount);
+    }
+
+    @Test
+    void doesNotCallSuccessorOfSilentBrokerADuplicate() {
+        original.process.pause();
+        cluster.scheduler.runForMs(700);
+
+        RegisterBrokerRequest.Response response = cluster.send(new RegisterBrokerRequest(
+                1,
+                42,
+                original.getEpoch(),
+                null,
+                Map.of(),
+                new Endpoint("new-address", 1),
+                1,
+                List.of(new DirectoryStatus(original.directory.id, DirectoryHealth.HEALTHY, 0))));
+
+        assertThat(response.error()).isEqualTo(ControllerError.THROTTLING_QUOTA_EXCEEDED);
     }
 
     @Test

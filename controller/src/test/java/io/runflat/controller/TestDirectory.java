@@ -6,6 +6,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.storage.BackgroundLimit;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,10 @@ final class TestDirectory implements DataDirectory {
     long metadataVersion;
     long durableSequence;
     boolean started;
+
+    /** The result of each write of the identity. */
+    CompletableFuture<Void> identityWrite = CompletableFuture.completedFuture(null);
+
     Runnable failureListener = () -> {};
 
     TestDirectory(RandomGenerator random) {
@@ -106,15 +111,21 @@ final class TestDirectory implements DataDirectory {
         if (started) {
             throw new IllegalStateException("replaceId was called after start");
         }
-        id = DirectoryId.generate(random);
-        return CompletableFuture.completedFuture(null);
+        return identityWrite.thenRun(() -> id = DirectoryId.generate(random));
     }
 
     @Override
     public CompletableFuture<Void> start(long newFormationId) {
-        formationId = newFormationId;
-        started = true;
-        return CompletableFuture.completedFuture(null);
+        return identityWrite.thenRun(() -> {
+            formationId = newFormationId;
+            started = true;
+        });
+    }
+
+    @Override
+    public void failDirectory(IOException cause) {
+        health = DirectoryHealth.FAILED;
+        identityWrite.completeExceptionally(cause);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.runflat.storage;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +39,9 @@ public interface DataDirectory {
     /** Runs {@code listener} once, on any thread, when the health has become {@link DirectoryHealth#FAILED}. */
     void addFailureListener(Runnable listener);
 
+    /** Takes the directory offline until a restart, as an I/O error does. Pending futures complete with {@code cause}. */
+    void failDirectory(IOException cause);
+
     /** The memory that cannot be evicted, which {@link StorageConfig.Memory#getPinnedLimitBytes} limits. */
     long getPinnedBytes();
 
@@ -67,7 +71,10 @@ public interface DataDirectory {
     /** Durably stores {@code formationId}, then starts the WAL writer, checkpoints and retention. */
     CompletableFuture<Void> start(long formationId);
 
-    /** Stores {@code version} with the next WAL frame, no later than any log operation that follows this call. */
+    /**
+     * Stores {@code version} with the next WAL frame, no later than any log operation that follows this call. It is any
+     * number that increases with the metadata.
+     */
     void recordMetadataVersion(long version);
 
     /**

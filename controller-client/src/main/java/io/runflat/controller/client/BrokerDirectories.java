@@ -4,9 +4,12 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.ScheduledTask;
 import io.runflat.controller.log.VersionStamp;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.storage.DataDirectory;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,6 +23,8 @@ import org.slf4j.LoggerFactory;
 /** The data directories of a broker, as the control loop sees them. No method waits for a disk. */
 final class BrokerDirectories {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerDirectories.class);
+
+    private static final long OPERATION_TIMEOUT_MS = 15_000;
 
     private final List<DataDirectory> directories;
     private final EventLoop loop;
@@ -108,7 +113,12 @@ final class BrokerDirectories {
             List<DataDirectory> selected,
             Function<DataDirectory, CompletableFuture<Void>> operation,
             Runnable onFinished) {
-        Runnable countDown = new Countdown(selected.size() + 1, onFinished);
+        List<DataDirectory> pending = new ArrayList<>(selected);
+        ScheduledTask timeout = loop.schedulePeriodic(OPERATION_TIMEOUT_MS, () -> handleTimeout(pending));
+        Runnable countDown = new Countdown(selected.size() + 1, () -> {
+            timeout.cancel();
+            onFinished.run();
+        });
         for (DataDirectory directory : selected) {
             operation
                     .apply(directory)
@@ -120,10 +130,25 @@ final class BrokerDirectories {
                                     failure);
                             failedOperations.add(directory);
                         }
+                        pending.remove(directory);
                         countDown.run();
                     }));
         }
         countDown.run();
+    }
+
+    /** A write waits for free space or a stalled disk without a limit, which must not keep another directory offline. */
+    private void handleTimeout(List<DataDirectory> pending) {
+        boolean hasOtherDirectory = !pending.containsAll(getUsableDirectories());
+        for (DataDirectory directory : pending) {
+            String problem = "Writing the identity of " + directory.getPath() + " has not completed in "
+                    + OPERATION_TIMEOUT_MS + " ms. Free space on that volume or check its disk";
+            if (hasOtherDirectory) {
+                directory.failDirectory(new IOException(problem));
+            } else {
+                LOG.warn("{}", problem);
+            }
+        }
     }
 
     private List<DataDirectory> getUsableDirectories() {

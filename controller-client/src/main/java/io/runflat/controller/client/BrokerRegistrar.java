@@ -16,7 +16,7 @@ final class BrokerRegistrar {
     private static final long REQUEST_TIMEOUT_MS = 5_000;
     private static final long RETRY_DELAY_MS = 50;
 
-    /** Enough retries to outlast the longest session of a predecessor that ended without closing its connections. */
+    /** A refusal means that the predecessor still sends heartbeats. The retries let it finish a shutdown. */
     private static final int MAX_DUPLICATE_REFUSALS = 300;
 
     private final BrokerIdentity identity;

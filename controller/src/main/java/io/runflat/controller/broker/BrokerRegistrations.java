@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Replaces a broker's incarnation, once the previous one has ended and no directory is below its witness. */
 public final class BrokerRegistrations {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerRegistrations.class);
+    private static final long MAX_HEARTBEAT_GAP_MS = 500;
     private static final int MAX_RETIRED_DIRECTORIES = 64;
 
     private final MetadataWriter writer;
@@ -63,7 +64,11 @@ public final class BrokerRegistrations {
         }
         if (previous != null && !brokers.getSession(request.brokerId()).isExpired()) {
             brokers.probeBroker(request.brokerId());
-            return request.createErrorResponse(ControllerError.DUPLICATE_BROKER_REGISTRATION);
+            // A silent predecessor is no duplicate: its session ends, however long the session timeout is.
+            return request.createErrorResponse(
+                    brokers.getSession(request.brokerId()).getSilenceMs() >= MAX_HEARTBEAT_GAP_MS
+                            ? ControllerError.THROTTLING_QUOTA_EXCEEDED
+                            : ControllerError.DUPLICATE_BROKER_REGISTRATION);
         }
         Map<DirectoryId, BrokerInfo.Directory> known = collectKnownDirectories(previous);
         List<DirectoryId> rolledBack = request.directories().stream()

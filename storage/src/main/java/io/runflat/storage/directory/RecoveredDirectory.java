@@ -121,6 +121,11 @@ final class RecoveredDirectory implements DataDirectory {
     }
 
     @Override
+    public void failDirectory(IOException cause) {
+        context.status().failDirectory(cause);
+    }
+
+    @Override
     public BackgroundLimit getBackgroundLimit() {
         return context.budget().getLimit();
     }
