@@ -40,11 +40,13 @@
 #else
 #define REQUIRED_REPLICAS (image[self].isr | pending_admission[self])
 #endif
-#define TARGETS_IN_ISR (image[self].targets != 0 && CONTAINS(image[self].isr, image[self].targets))
+/* PartitionInfo.areTargetsReady, without its restrictions on which targets may be absent. */
+#define TARGET_ISR (image[self].isr & image[self].targets)
+#define TARGETS_IN_ISR (image[self].targets != 0 && SIZE(TARGET_ISR) >= image[self].k)
 #if defined(NO_TARGET_COMMIT_RULE) || MAX_REASSIGNMENTS == 0
 #define COUNTED_REPLICAS image[self].isr
 #else
-#define COUNTED_REPLICAS (TARGETS_IN_ISR -> image[self].targets : image[self].isr)
+#define COUNTED_REPLICAS (TARGETS_IN_ISR -> TARGET_ISR : image[self].isr)
 #endif
 
 /* A report arrives at once. The leader may act on it arbitrarily late, even after the follower has restarted. */
@@ -174,7 +176,7 @@ inline damage_disk(remainder) {
 #ifdef NO_TARGET_COPY_WAIT
 #define CAN_DROP_OLD_REPLICAS true
 #else
-#define CAN_DROP_OLD_REPLICAS (FULL_COPY_COUNT(image[self].targets) >= image[self].k)
+#define CAN_DROP_OLD_REPLICAS (FULL_COPY_COUNT(TARGET_ISR) >= image[self].k)
 #endif
 #ifdef NO_K_COPY_WAIT
 #define CAN_CONFIRM_K true

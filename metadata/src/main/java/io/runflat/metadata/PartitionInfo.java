@@ -248,6 +248,39 @@ public record PartitionInfo(
     }
 
     /**
+     * Returns whether the targets can replace the old replicas: all are complete, and all are in the ISR or the absent ones
+     * are {@linkplain #canCompleteWithAbsentTargets not needed}.
+     */
+    public boolean areTargetsReady(int clusterVersion) {
+        return !targetReplicas.isEmpty()
+                && (getCompleteIsr().containsAll(targetReplicas)
+                        || (clusterVersion >= ClusterVersion.CONFIRMED_DECISIONS && canCompleteWithAbsentTargets()));
+    }
+
+    /**
+     * Returns whether k targets, including every added one, are complete ISR members. The others were replicas before, so
+     * a reassignment that keeps the replica count loses no copy by completing without them. It waits for a permanent
+     * substitute of such a target, because completion would drop it.
+     */
+    public boolean canCompleteWithAbsentTargets() {
+        return !targetReplicas.isEmpty()
+                && targetReplicas.size() >= getAssignedReplicas().size() - addingReplicas.size()
+                && getTargetIsr().size() >= minInsyncReplicas
+                && targetReplicas.stream().allMatch(id -> isComplete(id) && (isr.contains(id) || isRetainedTarget(id)));
+    }
+
+    private boolean isRetainedTarget(int brokerId) {
+        return !addingReplicas.contains(brokerId)
+                && !getDirectoryId(brokerId).equals(DirectoryId.NONE)
+                && getSlotOwner(brokerId) == brokerId;
+    }
+
+    /** Returns the ISR that a completion of the current reassignment would leave. */
+    public List<Integer> getTargetIsr() {
+        return targetReplicas.stream().filter(isr::contains).toList();
+    }
+
+    /**
      * Returns whether only the leader's degraded disk calls for a handover. The leader then chooses its time, because a move can
      * reorder the batches of producers without idempotence.
      */

@@ -171,6 +171,28 @@ class CommitRuleTest {
     }
 
     @Test
+    void completesReassignmentWithoutALostTargetOnceTheOthersHaveDurableCopies() {
+        cluster.isolate(3);
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.targetReplicas = List.of(1, 3, 4);
+        cluster.addingReplicas = List.of(4);
+        cluster.commitIsr(1, 2);
+        cluster.waitUntil(() -> !cluster.proposals.isEmpty());
+        assertThat(cluster.proposals).noneMatch(proposal -> proposal.action() == Action.COMPLETE_REASSIGNMENT);
+        cluster.commitIsr(1, 2, 4);
+        cluster.waitUntil(() -> cluster.proposals.getLast().action() == Action.COMPLETE_REASSIGNMENT);
+        assertThat(cluster.proposals.getLast().isr()).containsExactly(1, 4);
+
+        cluster.getBroker(4).setDiskStalled(true);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(500);
+        assertThat(result.isDone()).isFalse();
+
+        cluster.getBroker(4).setDiskStalled(false);
+        assertThat(cluster.waitForResult(result).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
     void confirmsRaisedMinimumOnlyWhenCommittedDataHasThatManyCopies() {
         cluster.getBroker(3).setDiskStalled(true);
         cluster.commitValues(7);

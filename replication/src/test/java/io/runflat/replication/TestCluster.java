@@ -46,6 +46,7 @@ final class TestCluster implements ControllerChannel {
     TopicId topicId = PARTITION_ID.topicId();
     List<Integer> replicas = List.of(1, 2, 3);
     List<Integer> targetReplicas = List.of();
+    List<Integer> addingReplicas = List.of();
     List<Integer> isr = List.of(1, 2, 3);
     List<Substitute> substitutes = List.of();
     List<Integer> incompleteReplicas = List.of();
@@ -172,7 +173,7 @@ final class TestCluster implements ControllerChannel {
                 handoverTarget,
                 leader == PartitionInfo.NO_BROKER,
                 forcedElectionEpoch,
-                List.of(),
+                addingReplicas,
                 substitutes,
                 incompleteReplicas,
                 supersededReplicas != null

@@ -118,8 +118,8 @@ abstract class MoveCommand extends OperatorCommand {
         BrokerSetting rate = BrokerSetting.REASSIGNMENT_THROTTLED_RATE;
         cluster.alterBrokerSetting(
                 BrokerOverrides.CLUSTER_DEFAULT, rate, bytesPerSecond == 0 ? null : Long.toString(bytesPerSecond));
-        MoveExecutor executor =
-                new MoveExecutor(cluster, moves, maxMovesPerBroker, this::isUnfinished, this::printProgress);
+        MoveExecutor executor = new MoveExecutor(
+                cluster, moves, this::planMoves, maxMovesPerBroker, this::isUnfinished, this::printProgress);
         boolean isComplete =
                 executor.executeMoves(timeout.map(Duration::toNanos).orElse(Long.MAX_VALUE));
         if (NamedPartition.listPartitions(cluster.readState().image()).stream()

@@ -1,5 +1,7 @@
 package io.runflat.cli.operator;
 
+import io.runflat.cli.operator.ClusterConnection.ClusterState;
+import io.runflat.common.PartitionId;
 import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
@@ -17,7 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Starts the moves of a plan a few at a time. Only the metadata decides whether a move has started or ended. */
 final class MoveExecutor {
@@ -31,18 +36,22 @@ final class MoveExecutor {
 
     private final ClusterConnection cluster;
     private final List<Move> pendingMoves;
+    private final Function<ClusterState, List<Move>> planner;
     private final int maxMovesPerBroker;
     private final Predicate<NamedPartition> isUnfinished;
     private final Consumer<String> progress;
+    private String planningError = "";
 
     MoveExecutor(
             ClusterConnection cluster,
             List<Move> moves,
+            Function<ClusterState, List<Move>> planner,
             int maxMovesPerBroker,
             Predicate<NamedPartition> isUnfinished,
             Consumer<String> progress) {
         this.cluster = cluster;
         this.pendingMoves = new ArrayList<>(moves);
+        this.planner = planner;
         this.maxMovesPerBroker = maxMovesPerBroker;
         this.isUnfinished = isUnfinished;
         this.progress = progress;
@@ -52,14 +61,19 @@ final class MoveExecutor {
     boolean executeMoves(long timeoutNanos) throws InterruptedException {
         long startNanos = System.nanoTime();
         long nextProgressNanos = 0;
+        long plannedVersion = -1;
         while (true) {
-            ClusterImage image = cluster.readState().image();
+            ClusterState state = cluster.readState();
+            ClusterImage image = state.image();
             pendingMoves.removeIf(move -> !isApplicable(image, move));
-            List<NamedPartition> reassigning = NamedPartition.listPartitions(image).stream()
-                    .filter(NamedPartition::isReassigning)
-                    .toList();
-            List<NamedPartition> awaited =
-                    reassigning.stream().filter(isUnfinished).toList();
+            List<NamedPartition> partitions = NamedPartition.listPartitions(image);
+            if (image.version() != plannedVersion && isPlanOutdated(image, partitions)) {
+                plannedVersion = image.version();
+                replacePlan(state);
+            }
+            List<NamedPartition> reassigning =
+                    partitions.stream().filter(NamedPartition::isReassigning).toList();
+            List<NamedPartition> awaited = listAwaitedPartitions(partitions);
             long elapsedNanos = System.nanoTime() - startNanos;
             if (pendingMoves.isEmpty() && awaited.isEmpty()) {
                 return true;
@@ -72,11 +86,57 @@ final class MoveExecutor {
                                 Duration.ofNanos(elapsedNanos).toSeconds(),
                                 awaited.size(),
                                 pendingMoves.size(),
-                                describeObstacle(image, reassigning)));
+                                describeObstacle(
+                                                image,
+                                                Stream.concat(awaited.stream(), reassigning.stream())
+                                                        .toList())
+                                        + planningError));
             }
             startMoves(selectMoves(image, reassigning));
             Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    /** Returns the unfinished partitions without a pending move. A reassignment or a substitute finishes them. */
+    private List<NamedPartition> listAwaitedPartitions(List<NamedPartition> partitions) {
+        Set<PartitionId> pendingIds =
+                pendingMoves.stream().map(Move::partitionId).collect(Collectors.toSet());
+        return partitions.stream()
+                .filter(partition -> isUnfinished.test(partition) && !pendingIds.contains(partition.id()))
+                .toList();
+    }
+
+    /** Returns whether a destination is fenced, or an unfinished partition may need a move that the plan lacks. */
+    private boolean isPlanOutdated(ClusterImage image, List<NamedPartition> partitions) {
+        return pendingMoves.stream().anyMatch(move -> hasFencedBroker(image, move.getAddedReplicas()))
+                || listAwaitedPartitions(partitions).stream()
+                        .anyMatch(partition -> partition.isReassigning()
+                                ? hasFencedBroker(image, listDestinations(partition.info()))
+                                : pendingMoves.isEmpty());
+    }
+
+    private void replacePlan(ClusterState state) {
+        try {
+            List<Move> moves = planner.apply(state);
+            pendingMoves.clear();
+            pendingMoves.addAll(moves);
+            planningError = "";
+        } catch (IllegalArgumentException e) {
+            // The previous plan stays, since the missing destination may be restarting.
+            planningError = ". " + e.getMessage();
+        }
+    }
+
+    private static List<Integer> listDestinations(PartitionInfo partition) {
+        return ReassignmentPlanner.getFinalReplicas(partition).stream()
+                .filter(partition.addingReplicas()::contains)
+                .toList();
+    }
+
+    private static boolean hasFencedBroker(ClusterImage image, List<Integer> brokerIds) {
+        return brokerIds.stream()
+                .map(id -> image.brokers().get(id))
+                .anyMatch(broker -> broker == null || broker.fenced());
     }
 
     /** False once the move has started, or its partition was deleted or reassigned by someone else. */
@@ -89,7 +149,7 @@ final class MoveExecutor {
     private List<Move> selectMoves(ClusterImage image, List<NamedPartition> reassigning) {
         Map<Integer, Integer> moveCounts = new HashMap<>();
         for (NamedPartition partition : reassigning) {
-            listParticipants(partition.info(), partition.info().addingReplicas())
+            listParticipants(partition.info(), listReceivers(image, partition.info()))
                     .forEach(brokerId -> moveCounts.merge(brokerId, 1, Integer::sum));
         }
         List<Move> selected = new ArrayList<>();
@@ -106,6 +166,16 @@ final class MoveExecutor {
             }
         }
         return selected;
+    }
+
+    /** A move that has copied its data and waits for a fenced broker must not delay other moves. */
+    private static List<Integer> listReceivers(ClusterImage image, PartitionInfo partition) {
+        return hasFencedBroker(image, partition.targetReplicas())
+                ? partition.addingReplicas().stream()
+                        .filter(id -> partition.targetReplicas().contains(id)
+                                && !partition.getCompleteIsr().contains(id))
+                        .toList()
+                : partition.addingReplicas();
     }
 
     /** Returns the brokers that send or receive data. */
@@ -135,13 +205,13 @@ final class MoveExecutor {
         }
     }
 
-    private static String describeObstacle(ClusterImage image, List<NamedPartition> reassigning) {
-        for (NamedPartition partition : reassigning) {
+    private static String describeObstacle(ClusterImage image, List<NamedPartition> partitions) {
+        for (NamedPartition partition : partitions) {
             String name = partition.topic() + "-" + partition.id().index();
             if (partition.isOffline()) {
                 return "; " + name + " is offline";
             }
-            for (int brokerId : partition.info().targetReplicas()) {
+            for (int brokerId : ReassignmentPlanner.getFinalReplicas(partition.info())) {
                 if (ClusterConnection.requireBroker(image, brokerId).fenced()) {
                     return "; " + name + " waits for broker " + brokerId + ", which is fenced";
                 }

@@ -104,8 +104,7 @@ final class LeadershipPolicy {
         List<Integer> targetReplicas = change.getTargetReplicas();
         return targetReplicas.contains(successor)
                 && !targetReplicas.contains(change.getLeader())
-                && change.getIsr().containsAll(targetReplicas)
-                && targetReplicas.stream().allMatch(change::isComplete)
+                && change.getCurrent().areTargetsReady(state.getClusterVersion())
                 && getCondition(change, successor) == ReplicaCondition.HEALTHY;
     }
 }

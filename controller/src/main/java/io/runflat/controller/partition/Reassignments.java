@@ -63,7 +63,9 @@ public final class Reassignments {
                 .filter(id -> !partition.replicas().contains(id))
                 .toList());
         writer.advanceVersion();
-        partitions.writeChange(reassignment.partitionId(), createChange(partition, targetReplicas));
+        PartitionChange change = new PartitionChange(partition);
+        applyTargets(change, targetReplicas);
+        partitions.writeChange(reassignment.partitionId(), change);
     }
 
     public static List<Integer> getOriginalReplicas(PartitionInfo partition) {
@@ -72,21 +74,22 @@ public final class Reassignments {
                 .toList();
     }
 
-    private static PartitionChange createChange(PartitionInfo partition, List<Integer> targetReplicas) {
+    /** Drops only the slots of which no member was ever admitted. */
+    static void applyTargets(PartitionChange change, List<Integer> targetReplicas) {
+        PartitionInfo partition = change.getCurrent();
         List<Integer> replicas = new ArrayList<>(partition.getAssignedReplicas());
-        replicas.removeIf(id -> partition.getDirectoryId(id).equals(DirectoryId.NONE));
-        PartitionChange change = new PartitionChange(partition);
+        replicas.removeIf(slot -> partition.getSlotMembers(slot).stream()
+                .allMatch(id -> partition.getDirectoryId(id).equals(DirectoryId.NONE)));
         // An added replica is admitted long before it has the log, so only the leader can complete a move to it.
         if (replicas.size() == targetReplicas.size()
                 && replicas.containsAll(targetReplicas)
                 && Collections.disjoint(targetReplicas, partition.addingReplicas())) {
             change.setReplicas(targetReplicas, List.of(), List.of());
-            return change;
+            return;
         }
         targetReplicas.stream().filter(id -> !replicas.contains(id)).forEach(replicas::add);
         List<Integer> addingReplicas = new ArrayList<>(replicas);
         addingReplicas.removeAll(getOriginalReplicas(partition));
         change.setReplicas(replicas, targetReplicas, addingReplicas);
-        return change;
     }
 }

@@ -6,6 +6,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.controller.partition.ReplicaOutages.Outage;
 import io.runflat.controller.placement.SubstitutePlacer;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
@@ -14,6 +15,7 @@ import io.runflat.metadata.Substitute.Role;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,9 @@ final class SubstitutePolicy {
 
     private final Set<Integer> replacedBrokerIds = new HashSet<>();
 
+    /** The replaced brokers that count toward the limit. A finished copy may wait for the replacement of another slot. */
+    private final Set<Integer> copiedBrokerIds = new HashSet<>();
+
     /** {@code partitions} includes every partition that has a substitute or may need one. */
     SubstitutePolicy(
             SubstituteConfig config,
@@ -72,6 +77,9 @@ final class SubstitutePolicy {
         if (ownerId != slot) {
             trackOutage(partition, ownerId);
             replacedBrokerIds.add(slot);
+            if (!partition.recovering() && !partition.getCompleteIsr().contains(ownerId)) {
+                copiedBrokerIds.add(slot);
+            }
         }
         if (partition.findSlotSubstitute(slot, Role.TEMPORARY) != null) {
             coveredBrokerIds.add(ownerId);
@@ -101,6 +109,69 @@ final class SubstitutePolicy {
             updatePermanentSubstitute(change, slot);
             updateTemporarySubstitute(change, slot);
         }
+        for (int slot : change.getPrevious().getAssignedReplicas()) {
+            if (reassignLostSlot(change, slot)) {
+                return;
+            }
+        }
+    }
+
+    /**
+     * Without a spare broker, reassigns a slot that has no available member to a surplus replica of the same partition: a
+     * substitute whose release needs this slot or, after the grace period, a replica that a reassignment drops. Neither
+     * can become the slot's substitute, since two copies of a record would then be in one slot.
+     */
+    private boolean reassignLostSlot(PartitionChange change, int slot) {
+        PartitionInfo partition = change.getCurrent();
+        if (isSlotAvailable(partition, slot) || !canAddSubstitute(change, slot)) {
+            return false;
+        }
+        boolean isPastGracePeriod = isPastGracePeriod(partition, partition.getSlotOwner(slot));
+        boolean blocksWrites = partition.getAssignedReplicas().stream()
+                        .filter(other -> isSlotAvailable(partition, other))
+                        .count()
+                < partition.minInsyncReplicas();
+        if (isPastGracePeriod
+                ? !isWithinReplacementLimit(slot)
+                : !blocksWrites || !isWithinLimit(partition, partition.getSlotOwner(slot))) {
+            return false;
+        }
+        for (int brokerId : partition.replicas()) {
+            if (((blocksWrites && isSurplusSubstitute(partition, brokerId))
+                            || (isPastGracePeriod
+                                    && partition.getRemovingReplicas().contains(partition.getSlot(brokerId))))
+                    && getCondition(partition, brokerId) == ReplicaCondition.HEALTHY
+                    && !isCordoned(brokerId)
+                    && placer.keepsRackSpread(partition, slot, state.getBroker(brokerId))) {
+                List<Integer> slots = partition.targetReplicas().isEmpty()
+                        ? partition.getAssignedReplicas()
+                        : partition.targetReplicas();
+                CodeProbes.recordHit("controller.lost_slot_reassigned");
+                LOG.info(
+                        "Reassigning a replica from unavailable broker {} to broker {}, because no other broker can be its substitute",
+                        slot,
+                        brokerId);
+                Reassignments.applyTargets(
+                        change,
+                        slots.stream().map(id -> id == slot ? brokerId : id).toList());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSurplusSubstitute(PartitionInfo partition, int brokerId) {
+        int slot = partition.getSlot(brokerId);
+        return slot != brokerId
+                && partition.getSlotMembers(slot).stream().anyMatch(id -> id != brokerId && isAvailable(partition, id));
+    }
+
+    private boolean isSlotAvailable(PartitionInfo partition, int slot) {
+        return partition.getSlotMembers(slot).stream().anyMatch(id -> isAvailable(partition, id));
+    }
+
+    private boolean isAvailable(PartitionInfo partition, int brokerId) {
+        return getCondition(partition, brokerId) != ReplicaCondition.UNAVAILABLE;
     }
 
     private void updatePermanentSubstitute(PartitionChange change, int slot) {
@@ -114,10 +185,15 @@ final class SubstitutePolicy {
         }
         if (isPastGracePeriod(partition, slot)
                 && canAddSubstitute(change, slot)
-                && (replacedBrokerIds.contains(slot) || replacedBrokerIds.size() < brokerLimit)
+                && isWithinReplacementLimit(slot)
                 && addSubstitute(change, slot, Role.PERMANENT)) {
+            copiedBrokerIds.add(slot);
             replacedBrokerIds.add(slot);
         }
+    }
+
+    private boolean isWithinReplacementLimit(int slot) {
+        return copiedBrokerIds.contains(slot) || copiedBrokerIds.size() < brokerLimit;
     }
 
     /** Continues if the original returns empty, because copying to many substitutes is faster than copying to one broker. */
@@ -163,13 +239,14 @@ final class SubstitutePolicy {
                         <= brokerLimit;
     }
 
-    /** A substitute needs a leader in another slot. A slot that a reassignment drops, or has yet to fill, needs none. */
+    /** A substitute needs a leader in another slot. A slot that a reassignment drops needs none. Below
+     * cluster version 3, a new reassignment drops a replica that was never admitted together with its substitutes. */
     private boolean canAddSubstitute(PartitionChange change, int slot) {
         PartitionInfo partition = change.getPrevious();
         return config.enabled()
                 && partition.getAssignedReplicas().size() > 1
                 && leadership.findBestIsrMember(change) != NO_BROKER
-                && wasAdmitted(partition, slot)
+                && (wasAdmitted(partition, slot) || state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS)
                 && !partition.getRemovingReplicas().contains(slot);
     }
 

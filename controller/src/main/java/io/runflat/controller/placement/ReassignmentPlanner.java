@@ -19,12 +19,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the reassignments that drain a broker or balance the replica counts. A plan depends only on the image, and
- * treats a reassignment in progress as complete, so planning again resumes interrupted work. Only brokers that are
+ * treats a reassignment in progress as complete unless its destination is fenced, so planning again resumes interrupted work. Only brokers that are
  * available and not cordoned receive replicas.
  */
 public final class ReassignmentPlanner {
@@ -124,6 +125,8 @@ public final class ReassignmentPlanner {
     public static List<Move> planDrain(ClusterImage image, int width, int brokerId) {
         ReassignmentPlanner planner = new ReassignmentPlanner(image, width, id -> id == brokerId);
         planner.replaceReplicas(id -> id == brokerId);
+        planner.replaceFencedDestinations(
+                image, partition -> partition.replicas().contains(brokerId));
         return planner.collectMoves();
     }
 
@@ -135,6 +138,7 @@ public final class ReassignmentPlanner {
     public static List<Move> planRebalance(ClusterImage image, int width) {
         ReassignmentPlanner planner = new ReassignmentPlanner(image, width, _ -> false);
         planner.replaceReplicas(image.overrides()::isCordoned);
+        planner.replaceFencedDestinations(image, _ -> true);
         planner.partitions.forEach(planner::resolveRackConflicts);
         planner.balanceReplicas(true);
         planner.balanceReplicas(false);
@@ -153,6 +157,25 @@ public final class ReassignmentPlanner {
             for (int sourceId : partition.replicas()) {
                 if (isSource.test(sourceId)) {
                     moveReplica(partition, sourceId, selectDestination(partition, sourceId));
+                }
+            }
+        }
+    }
+
+    /** Redirects the moves in progress whose destination is fenced, unless that adds a rack conflict. */
+    private void replaceFencedDestinations(ClusterImage image, Predicate<PartitionInfo> isIncluded) {
+        for (Move partition : partitions) {
+            PartitionInfo info = Objects.requireNonNull(image.findPartition(partition.partitionId()));
+            for (int brokerId : info.addingReplicas()) {
+                if (isIncluded.test(info)
+                        && Objects.requireNonNull(image.brokers().get(brokerId)).fenced()
+                        && partition.targetReplicas().contains(brokerId)
+                        && !partition.targetReplicas().containsAll(nodes.keySet())) {
+                    Node destination = selectDestination(partition, brokerId);
+                    if (countRackConflicts(partition, brokerId, destination.brokerId)
+                            <= countRackConflicts(partition, brokerId, brokerId)) {
+                        moveReplica(partition, brokerId, destination);
+                    }
                 }
             }
         }
@@ -305,17 +328,24 @@ public final class ReassignmentPlanner {
         BitSet[] peers = peersByReplicationFactor.computeIfAbsent(
                 partition.replicas().size(), factor -> ring.computePeers(width, factor));
         int candidateIndex = Objects.requireNonNull(ringIndexes.get(candidateId));
-        String rack = racks.get(candidateId);
-        int penalty = 0;
+        int penalty = RACK_PENALTY * countRackConflicts(partition, sourceId, candidateId);
         for (int brokerId : partition.targetReplicas()) {
             Integer index = ringIndexes.get(brokerId);
             if (brokerId != sourceId) {
-                // The ring lacks the cordoned brokers, whose replicas still occupy their racks.
-                penalty += rack != null && rack.equals(racks.get(brokerId)) ? RACK_PENALTY : 0;
                 penalty += index == null || peers[index].get(candidateIndex) ? 0 : 1;
             }
         }
         return penalty;
+    }
+
+    /** Includes the cordoned brokers, which the ring lacks, because their replicas still occupy their racks. */
+    private int countRackConflicts(Move partition, int sourceId, int candidateId) {
+        String rack = racks.get(candidateId);
+        int conflictCount = 0;
+        for (int brokerId : partition.targetReplicas()) {
+            conflictCount += brokerId != sourceId && rack != null && rack.equals(racks.get(brokerId)) ? 1 : 0;
+        }
+        return conflictCount;
     }
 
     private Node getNode(int brokerId) {

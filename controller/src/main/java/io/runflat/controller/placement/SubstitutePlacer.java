@@ -73,21 +73,23 @@ public final class SubstitutePlacer {
     }
 
     /** The replicas before and after a reassignment count separately, since a move within a rack has it twice. */
-    private boolean keepsRackSpread(PartitionInfo partition, int slot, BrokerInfo broker) {
+    public boolean keepsRackSpread(PartitionInfo partition, int slot, BrokerInfo broker) {
         return Stream.<IntPredicate>of(
                         id -> !partition.addingReplicas().contains(id), partition.targetReplicas()::contains)
                 .filter(slots -> slots.test(slot))
-                .allMatch(slots -> countRackConflicts(partition, slots, slot, broker)
-                        <= countRackConflicts(partition, slots, slot, state.getBroker(slot)));
+                .allMatch(slots -> countRackConflicts(partition, slots, slot, broker.id(), broker)
+                        <= countRackConflicts(partition, slots, slot, broker.id(), state.getBroker(slot)));
     }
 
-    /** Counts the other {@code slots} that have a member in the rack of {@code broker}. */
-    private long countRackConflicts(PartitionInfo partition, IntPredicate slots, int slot, BrokerInfo broker) {
+    /** Counts the other {@code slots} that have a member, except {@code candidateId}, in the rack of {@code broker}. */
+    private long countRackConflicts(
+            PartitionInfo partition, IntPredicate slots, int slot, int candidateId, BrokerInfo broker) {
         String rack = broker.rack();
         return rack == null
                 ? 0
                 : partition.replicas().stream()
-                        .filter(id -> rack.equals(state.getBroker(id).rack()))
+                        .filter(id -> id != candidateId
+                                && rack.equals(state.getBroker(id).rack()))
                         .map(partition::getSlot)
                         .filter(otherSlot -> otherSlot != slot && slots.test(otherSlot))
                         .distinct()

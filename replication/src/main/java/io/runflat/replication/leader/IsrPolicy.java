@@ -147,8 +147,7 @@ final class IsrPolicy {
         PartitionInfo info = replica.getInfo();
         long highWatermark = replica.getLog().getCommittedOffset();
         boolean completenessChanged = hasCompletenessChanged(info);
-        boolean targetsComplete =
-                !info.targetReplicas().isEmpty() && info.getCompleteIsr().containsAll(info.targetReplicas());
+        boolean targetsComplete = info.areTargetsReady(shard.getImage().clusterVersion());
         boolean releasePending = !info.getReleasableReplicas().isEmpty();
         boolean confirmationPending =
                 info.recoveryMinInsyncReplicas() < info.minInsyncReplicas() || canSupersedeReplicas(info);
@@ -160,7 +159,7 @@ final class IsrPolicy {
             } else if (targetsComplete
                     && replicaSet.canDropOldReplicas(highWatermark)
                     && !info.isReassignmentAwaitingRepair(replica.getId(), shard::findBroker)) {
-                proposer.proposeChange(Action.COMPLETE_REASSIGNMENT, info.targetReplicas(), List.of());
+                proposer.proposeChange(Action.COMPLETE_REASSIGNMENT, info.getTargetIsr(), List.of());
             } else if (releasePending
                     && replicaSet.hasRequiredCopies(highWatermark)
                     && !info.isReleaseAwaitingRepair(replica.getId(), shard::findBroker)) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSet {
     private List<ReplicaProgress> replicas = List.of();
     private int minInsyncReplicas;
-    /** The durable copies required among the reassignment's targets, or 0 until all of them are in the ISR. */
+    /** The durable copies required among the reassignment's targets, or 0 until enough of them are in the ISR to complete it. */
     private int targetCopyCount;
 
     List<ReplicaProgress> getReplicas() {
@@ -58,7 +58,7 @@ final class ReplicaSet {
         }
         replicas = updated;
         minInsyncReplicas = info.minInsyncReplicas();
-        targetCopyCount = info.isr().containsAll(info.targetReplicas())
+        targetCopyCount = info.isr().containsAll(info.targetReplicas()) || info.canCompleteWithAbsentTargets()
                 ? Math.min(minInsyncReplicas, info.targetReplicas().size())
                 : 0;
         return removed;

@@ -1,13 +1,19 @@
 package io.runflat.simulator.check;
 
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.placement.ReassignmentPlanner;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.simulator.cluster.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,11 +36,17 @@ public final class ConvergenceChecker {
         this.history = history;
     }
 
-    /** Every running broker must be registered and not demoted, and every replica must be a complete ISR member. */
+    /**
+     * Every running broker must be registered and not demoted, and every replica must be a complete ISR member. A lost
+     * replica must be replaced, unless its partition needs all brokers.
+     */
     public List<String> findMetadataProblems() {
         ClusterImage image = cluster.getCommittedImage();
         List<String> problems = new ArrayList<>();
         for (SimulatedBroker broker : cluster.getBrokers()) {
+            if (broker.isLost()) {
+                continue;
+            }
             if (broker.isShuttingDown()
                     || !ReplicaChecker.isRegistered(broker, image)
                     || Objects.requireNonNull(image.brokers().get(broker.getNodeId()))
@@ -43,19 +55,39 @@ public final class ConvergenceChecker {
             }
         }
         image.brokers().values().stream()
-                .filter(broker -> broker.impairment() != null)
+                .filter(broker -> broker.impairment() != null
+                        && !cluster.getBroker(broker.id()).isLost())
                 .forEach(broker -> problems.add("Broker " + broker.id() + " is demoted for " + broker.impairment()));
         for (PartitionId partitionId : listPartitions(image)) {
             PartitionInfo info = Objects.requireNonNull(image.findPartition(partitionId));
-            if (info.leader() == PartitionInfo.NO_BROKER
-                    || info.isr().size() < info.replicas().size()
-                    || !info.incompleteReplicas().isEmpty()
-                    || !info.targetReplicas().isEmpty()
+            List<Integer> survivors = listSurvivingReplicas(image, info);
+            boolean hasLostReplica = survivors.size() < info.replicas().size();
+            boolean needsAllBrokers = ReassignmentPlanner.getFinalReplicas(info).size()
+                    == cluster.getBrokers().size();
+            if (!survivors.contains(info.leader())
+                    || !info.getCompleteIsr().containsAll(survivors)
+                    || (hasLostReplica
+                            ? !needsAllBrokers
+                            : !info.targetReplicas().isEmpty())
                     || info.handoverTarget() != PartitionInfo.NO_BROKER) {
                 problems.add(partitionId + " is not fully replicated: " + info);
             }
         }
         return problems;
+    }
+
+    private List<Integer> listSurvivingReplicas(ClusterImage image, PartitionInfo info) {
+        return info.replicas().stream()
+                .filter(brokerId -> !isReplicaLost(cluster.getBroker(brokerId), info.getDirectoryId(brokerId), image))
+                .toList();
+    }
+
+    private static boolean isReplicaLost(SimulatedBroker broker, DirectoryId directoryId, ClusterImage image) {
+        BrokerInfo registration = Objects.requireNonNull(image.brokers().get(broker.getNodeId()));
+        return broker.isLost()
+                || (broker.getDisks().stream().anyMatch(SimulatedDisk::isLost)
+                        && ReplicaCondition.hasDirectory(registration, directoryId)
+                        && registration.getDirectoryHealth(directoryId) == DirectoryHealth.FAILED);
     }
 
     /** The scrub alone must find and repair all damage: afterwards, no read of that broker may fail. */
@@ -83,7 +115,7 @@ public final class ConvergenceChecker {
         for (PartitionId partitionId : listPartitions(image)) {
             long endOffset = history.getLog(partitionId).getEndOffset();
             for (int brokerId :
-                    Objects.requireNonNull(image.findPartition(partitionId)).replicas()) {
+                    listSurvivingReplicas(image, Objects.requireNonNull(image.findPartition(partitionId)))) {
                 ReplicaId replicaId = new ReplicaId(brokerId, partitionId);
                 long readOffset = readOffsets.getOrDefault(replicaId, -1L);
                 if (readOffset < endOffset) {

@@ -19,7 +19,9 @@ public enum Scenario {
     /** One broker is cut off from the controllers only. No client waits for more than 5 s. */
     CONTROLLER_ISOLATION(1),
     /** The network of one broker is slow, or that of all. Only an outlier is demoted, within 5 s. */
-    SLOW_NETWORK(1);
+    SLOW_NETWORK(1),
+    /** Like {@link #MIXED} without lost data, and then one broker or disk never returns. Runs only on request. */
+    PERMANENT_LOSS(0);
 
     private final int weight;
 

@@ -23,6 +23,7 @@ public final class SimulatedDisk {
     private long maxLatencyNanos = HEALTHY_LATENCY_NANOS;
     private boolean stalled;
     private boolean damaged;
+    private boolean lost;
     private DirectoryId detectablyOldId = DirectoryId.NONE;
 
     SimulatedDisk(String machineName, int index, RandomGenerator random) {
@@ -46,6 +47,16 @@ public final class SimulatedDisk {
 
     public void markDamaged() {
         damaged = true;
+    }
+
+    /** Only after the last fault, whose end would clear the errors. */
+    public void failPermanently() {
+        lost = true;
+        fileSystem.getFaults().failOperations((_, _) -> true);
+    }
+
+    public boolean isLost() {
+        return lost;
     }
 
     /** The directory ID of the copy that was restored last if it was below its witness, otherwise {@code NONE}. */

@@ -27,6 +27,7 @@ public abstract class SimulatedMachine {
     private @Nullable SimulatedProcess process;
     private long wallClockOffsetMs;
     private long restartTimeMs;
+    private boolean lost;
 
     SimulatedMachine(SimulatedCluster cluster, String role, int nodeId) {
         this.scheduler = cluster.getScheduler();
@@ -69,6 +70,16 @@ public abstract class SimulatedMachine {
         onTerminated(termination);
     }
 
+    /** Ends the process, and never starts another. */
+    public void stopPermanently() {
+        lost = true;
+        terminateProcess(Termination.POWER_LOSS, 0);
+    }
+
+    public boolean isLost() {
+        return lost;
+    }
+
     public void setWallClockOffsetMs(long offsetMs) {
         getProcess().shiftWallClock(offsetMs - wallClockOffsetMs);
         wallClockOffsetMs = offsetMs;
@@ -88,7 +99,7 @@ public abstract class SimulatedMachine {
     }
 
     void startIfDue() {
-        if (!isRunning() && scheduler.getNowMs() >= restartTimeMs) {
+        if (!isRunning() && !lost && scheduler.getNowMs() >= restartTimeMs) {
             LOG.info("Starting {}", this);
             SimulatedProcess newProcess = scheduler.createProcess(toString());
             process = newProcess;

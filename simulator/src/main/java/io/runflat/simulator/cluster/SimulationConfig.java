@@ -49,6 +49,14 @@ public record SimulationConfig(
     private static final List<FaultType> RETENTION_FAULT_TYPES =
             List.of(FaultType.GRACEFUL_RESTART, FaultType.CONTROLLER_ISOLATION, FaultType.PREFERRED_ELECTION);
 
+    /** They leave unfinished moves and substitutes for a permanent loss to interrupt. */
+    private static final List<FaultType> REPLICA_CHANGE_FAULT_TYPES =
+            List.of(FaultType.BROKER_CRASH, FaultType.REASSIGNMENT, FaultType.MIN_ISR_CHANGE);
+
+    /** A permanent loss is the one lost copy that the promises cover. */
+    private static final List<FaultType> DATA_LOSS_FAULT_TYPES =
+            List.of(FaultType.BIT_ROT, FaultType.DISK_WIPE, FaultType.DISK_ROLLBACK, FaultType.JOIN_INTERRUPTION);
+
     /** A null {@code requiredScenario} leaves the scenario to {@code random}. */
     public static SimulationConfig drawConfig(RandomGenerator random, @Nullable Scenario requiredScenario) {
         Scenario scenario = Objects.requireNonNullElse(requiredScenario, Scenario.drawScenario(random));
@@ -56,10 +64,12 @@ public record SimulationConfig(
         int topicCount = random.nextInt(1, 3);
         boolean memoryPressure = random.nextInt(16) == 0 && !scenario.hasSingleFaults();
         int partitionsPerTopic = memoryPressure ? random.nextInt(8, 16) : random.nextInt(1, 4);
+        // A replacement needs a spare broker that the rack rule allows.
+        boolean hasPermanentLoss = scenario == Scenario.PERMANENT_LOSS;
         return new SimulationConfig(
                 scenario,
-                random.nextInt(3, 6),
-                random.nextInt(3) == 0 ? 3 : 0,
+                random.nextInt(hasPermanentLoss ? 4 : 3, 6),
+                random.nextInt(3) == 0 && !hasPermanentLoss ? 3 : 0,
                 random.nextInt(1, 4),
                 random.nextInt(1, 3),
                 topicCount,
@@ -80,7 +90,7 @@ public record SimulationConfig(
                         : Randomness.drawLogUniform(random, 100, 10_000),
                 Randomness.drawLogUniform(random, 300, (int) ControllerConfig.DEFAULT_WITNESS_INTERVAL_MS),
                 random.nextBoolean(),
-                drawSubstituteConfig(random),
+                drawSubstituteConfig(random, hasPermanentLoss),
                 Randomness.drawLogUniform(random, 1, 1 << 20),
                 drawStorageConfig(random, memoryPressure),
                 drawFaultPhaseMs(random, scenario),
@@ -89,7 +99,9 @@ public record SimulationConfig(
                 Arrays.stream(FaultType.values())
                         .filter(type -> random.nextDouble() < faultProbability
                                 || (scenario == Scenario.TIME_RETENTION && type == FaultType.CLOCK_JUMP)
-                                || (scenario == Scenario.RETENTION_CHANGES && RETENTION_FAULT_TYPES.contains(type)))
+                                || (scenario == Scenario.RETENTION_CHANGES && RETENTION_FAULT_TYPES.contains(type))
+                                || (hasPermanentLoss && REPLICA_CHANGE_FAULT_TYPES.contains(type)))
+                        .filter(type -> !hasPermanentLoss || !DATA_LOSS_FAULT_TYPES.contains(type))
                         .toList());
     }
 
@@ -110,11 +122,11 @@ public record SimulationConfig(
     }
 
     /** In half of the runs, the grace period is short enough for permanent replacements. */
-    private static SubstituteConfig drawSubstituteConfig(RandomGenerator random) {
+    private static SubstituteConfig drawSubstituteConfig(RandomGenerator random, boolean hasPermanentLoss) {
         return new SubstituteConfig(
-                random.nextInt(8) != 0 && SubstituteConfig.DEFAULT.enabled(),
+                (random.nextInt(8) != 0 || hasPermanentLoss) && SubstituteConfig.DEFAULT.enabled(),
                 Randomness.drawLogUniform(random, 50, 2_000),
-                random.nextBoolean()
+                random.nextBoolean() && !hasPermanentLoss
                         ? SubstituteConfig.DEFAULT.gracePeriodMs()
                         : Randomness.drawLogUniform(random, 1_000, 8_000));
     }

@@ -5,6 +5,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.simulator.check.ConvergenceChecker;
 import io.runflat.simulator.cluster.FaultType;
 import io.runflat.simulator.cluster.Randomness;
+import io.runflat.simulator.cluster.Scenario;
 import io.runflat.simulator.cluster.SimulatedBroker;
 import io.runflat.simulator.cluster.SimulatedCluster;
 import io.runflat.simulator.workload.AdminClient;
@@ -127,12 +128,19 @@ public final class FaultInjector {
         }
     }
 
-    /** Stopped nodes still restart at their scheduled times. */
+    /** Stopped nodes still restart at their scheduled times, except after a permanent loss. */
     public void endFaults() {
         active = false;
         timer.endAllFaults();
         for (SimulatedBroker broker : cluster.getBrokers()) {
             broker.getDisks().forEach(disk -> disk.getFileSystem().getFaults().clearFaults());
+        }
+        if (cluster.getConfig().scenario() == Scenario.PERMANENT_LOSS) {
+            if (random.nextInt(3) == 0) {
+                processFaults.cutAllPower();
+            }
+            admin.reassignPartition();
+            new PermanentLoss(cluster).injectLoss();
         }
     }
 

@@ -1,0 +1,173 @@
+package io.runflat.controller;
+
+import static io.runflat.metadata.Substitute.Role.PERMANENT;
+import static io.runflat.metadata.Substitute.Role.TEMPORARY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.PartitionId;
+import io.runflat.controller.placement.ReassignmentPlanner;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.metadata.Substitute;
+import io.runflat.metadata.TopicDefaults;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Reassignments and replacements converge while brokers or disks never return. */
+class LostReplicaTest extends SubstituteFixture {
+    @Test
+    void removedLeaderHandsOverAndTheMoveCompletesWithoutALostRetainedReplica() {
+        startCluster(4);
+        reassignPartition(4, 2, 3);
+        cluster.crashBroker(3);
+        changeIsr(List.of(1, 2, 4), List.of(4));
+        assertThat(getPartition().handoverTarget()).isEqualTo(-1);
+
+        changeIsr(List.of(1, 2, 4), List.of());
+        assertThat(getPartition().handoverTarget()).isEqualTo(4);
+        assertThat(sendProposal(Action.COMPLETE_HANDOVER, getPartition().isr(), null))
+                .isEqualTo(ControllerError.NONE);
+        completeReassignment();
+        assertThat(getPartition().getAssignedReplicas()).containsExactly(4, 2, 3);
+    }
+
+    @Test
+    void replacesADestinationThatWasLostBeforeItsAdmission() {
+        startCluster(5);
+        cluster.crashBroker(4);
+        reassignPartition(1, 2, 4);
+        runForMs(GRACE_PERIOD_MS + 1_000);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(5, 4, PERMANENT));
+
+        changeIsr(List.of(1, 2, 3, 5), List.of());
+        assertThat(releaseReplicas()).isEqualTo(ControllerError.NONE);
+        completeReassignment();
+        assertThat(getPartition().replicas()).containsExactly(1, 2, 5);
+    }
+
+    @Test
+    void cancellationKeepsTheAdmittedSubstituteOfAnUnadmittedDestination() {
+        startCluster(5);
+        cluster.crashBroker(4);
+        reassignPartition(1, 2, 4);
+        runForMs(500);
+        changeIsr(List.of(1, 2, 3, 5), List.of(5));
+
+        reassignPartition(1, 2, 3);
+
+        assertThat(getPartition().isr()).contains(5);
+        completeReassignment();
+        assertThat(getPartition().replicas()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void keepsTheSourceIfALostDestinationHasNoSubstitute() {
+        startCluster(4);
+        cluster.crashBroker(4);
+        reassignPartition(1, 2, 4);
+        runForMs(GRACE_PERIOD_MS - 1_000);
+        assertThat(getPartition().targetReplicas()).containsExactly(1, 2, 4);
+
+        runForMs(2_000);
+        assertThat(getPartition().targetReplicas()).isEmpty();
+        assertThat(getPartition().replicas()).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void drainPlansAnotherDestinationForAFencedOne() {
+        startCluster(5);
+        reassignPartition(1, 2, 4);
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3)).isEmpty();
+
+        cluster.crashBroker(4);
+
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3))
+                .extracting(ReassignmentPlanner.Move::targetReplicas)
+                .containsExactly(List.of(1, 2, 5));
+    }
+
+    @Test
+    void surplusSubstituteGetsTheSlotOfALostReplica() {
+        startCluster(3);
+        partitionId = cluster.createPartition("pair", 1, 2);
+        cluster.crashBroker(1);
+        changeIsr(List.of(2, 3), List.of(3));
+        cluster.crashBroker(2);
+        assertThat(getPartition().targetReplicas()).isEmpty();
+
+        cluster.restartBroker(1);
+        runForMs(500);
+
+        assertThat(getPartition().targetReplicas()).containsExactly(1, 3);
+        assertThat(getPartition().replicas()).containsExactly(1, 2, 3);
+        assertThat(getSubstitutes()).isEmpty();
+        changeIsr(List.of(1, 3), List.of());
+        completeReassignment();
+        assertThat(getPartition().replicas()).containsExactly(1, 3);
+    }
+
+    @Test
+    void surplusSubstituteIsReleasedWhileEnoughSlotsAreAvailable() {
+        startCluster(4);
+        substituteThirdBroker();
+        cluster.restartBroker(3);
+        cluster.crashBroker(2);
+        runForMs(RETURN_DELAY_MS);
+        changeIsr(List.of(1, 3), List.of());
+        assertThat(releaseReplicas()).isEqualTo(ControllerError.NONE);
+        runForMs(500);
+
+        assertThat(getPartition().getAssignedReplicas()).containsExactly(1, 2, 3);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 2, TEMPORARY));
+    }
+
+    @Test
+    void finishedCopiesDoNotCountTowardTheReplacementLimit() {
+        startCluster(7);
+        var topic = new CreateTopicsRequest.Topic(
+                "wide", -1, -1, List.of(List.of(1, 2, 3, 4)), Map.of("min.insync.replicas", "4"));
+        partitionId = new PartitionId(
+                cluster.send(new CreateTopicsRequest(List.of(topic), TopicDefaults.STANDARD, false))
+                        .results()
+                        .getFirst()
+                        .topic()
+                        .topicId(),
+                0);
+        cluster.send(new DeleteTopicsRequest(
+                List.of(cluster.getImage().topicsByName().get("topic").id())));
+        List.of(2, 3, 4).forEach(cluster::crashBroker);
+        runForMs(GRACE_PERIOD_MS + 1_000);
+        assertThat(getSubstitutes())
+                .filteredOn(substitute -> substitute.role() == PERMANENT)
+                .hasSize(2);
+
+        changeIsr(
+                List.of(
+                        1,
+                        getPartition().getSlotOwner(2),
+                        getPartition().getSlotOwner(3),
+                        getPartition().getSlotOwner(4)),
+                List.of());
+        runForMs(500);
+
+        assertThat(getSubstitutes())
+                .filteredOn(substitute -> substitute.role() == PERMANENT)
+                .hasSize(3);
+    }
+
+    private void reassignPartition(Integer... targetReplicas) {
+        var reassignment = new AlterReassignmentsRequest.Reassignment(partitionId, List.of(targetReplicas));
+        assertThat(cluster.send(new AlterReassignmentsRequest(List.of(reassignment), true))
+                        .outcomes())
+                .allMatch(outcome -> outcome.isSuccess());
+    }
+
+    private void completeReassignment() {
+        assertThat(sendProposal(Action.COMPLETE_REASSIGNMENT, getPartition().getTargetIsr(), null))
+                .isEqualTo(ControllerError.NONE);
+    }
+}
