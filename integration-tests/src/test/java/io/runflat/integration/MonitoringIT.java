@@ -158,6 +158,36 @@ class MonitoringIT {
     }
 
     @Test
+    void statusAndMetricsReportAPartitionWithTwoStalledDisks() throws Exception {
+        clients.createTopic(new NewTopic("blocked", Map.of(0, List.of(1, 2, 3))));
+        OperatorCommands commands = new OperatorCommands(directory, cluster);
+        commands.waitUntilHealthy();
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of())) {
+            try {
+                cluster.writeFaults(2, Map.of("disk", "stall-all"));
+                cluster.writeFaults(3, Map.of("disk", "stall-all"));
+                waitUntil("both WALs are stalled for 4 s", () -> {
+                    var _ = producer.send(new ProducerRecord<>("blocked", "value"));
+                    return Stream.of(2, 3)
+                            .allMatch(id ->
+                                    NODES.get(id).sumSamples("runflat_disk_oldest_operation_age_seconds", "wal_write")
+                                            > 4);
+                });
+                waitUntilSum("runflat_cluster_partitions", "under_min_isr", sum -> sum > 0);
+                assertThat(commands.runCommand(4, "cluster", "status")
+                                .getAsJsonArray("belowMinIsrPartitions")
+                                .toString())
+                        .contains("\"blocked\"", "\"stalled\":true");
+                commands.runCommand(3, "broker", "check-restart", 1);
+            } finally {
+                cluster.clearFaults(2);
+                cluster.clearFaults(3);
+            }
+        }
+        commands.waitUntilHealthy();
+    }
+
+    @Test
     void groupSeriesStopAtTheLimit() throws Exception {
         int partitionCount = MAX_SERIES_COUNT + 1;
         clients.createTopic(new NewTopic("wide", partitionCount, (short) 1));
