@@ -9,7 +9,7 @@ A tester (a model) cut all links between the brokers, and in another run stalled
 whatever the cause. An idle partition has no such wait, so the controller also discounts ISR members with a broken link to the leader, or with a degraded disk whose
 WAL sequence number stands still. Asking each broker from the command was rejected, since the metric needs the same answer.
 
-**Tests.** `CommitStallsTest`, `StalledPartitionTest`, `ClusterReportTest.partitionThatCannotCommitMakesTheClusterUnavailableAndNoRestartSafe`.
+**Tests.** `CommitStallsTest`, `StalledPartitionTest`, `MonitoringIT.statusAndMetricsReportAPartitionWithTwoStalledDisks`, `ClusterReportTest.partitionThatCannotCommitMakesTheClusterUnavailableAndNoRestartSafe`.
 
 **Cost.** Each shard scans its replicas once per second, and the controller scans the partitions for each status and scrape. A heartbeat grows by up to 500 partition IDs.
 A disk that stalls without any I/O is not noticed before the next write.

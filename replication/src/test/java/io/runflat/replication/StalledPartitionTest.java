@@ -48,6 +48,24 @@ class StalledPartitionTest {
     }
 
     @Test
+    void leaderReportsAStallUntilItsNextCommit() {
+        cluster.scheduler.runForMs(5_000);
+        assertThat(leader.getStalledPartitions()).isEmpty();
+        setDisksStalled(true);
+        AppendResult result = leader.append(7);
+        cluster.scheduler.runForMs(1_900);
+        assertThat(leader.getStalledPartitions()).isEmpty();
+        cluster.scheduler.runForMs(1_200);
+        assertThat(leader.getStalledPartitions()).containsExactly(TestCluster.PARTITION_ID);
+        assertThat(cluster.getBroker(2).getStalledPartitions()).isEmpty();
+
+        setDisksStalled(false);
+        cluster.waitForResult(result);
+        cluster.scheduler.runForMs(40);
+        assertThat(leader.getStalledPartitions()).isEmpty();
+    }
+
+    @Test
     void degradedDirectoryWithoutAppendsAdvancesItsSequenceOnceItsWalResumes() {
         leader.setDiskStalled(true);
         leader.append(7);

@@ -176,6 +176,10 @@ final class TestBroker {
         manager.setIsolated(isolated);
     }
 
+    List<PartitionId> getStalledPartitions() {
+        return manager.getStalledPartitions();
+    }
+
     void stopReads() {
         manager.stopReads();
     }
