@@ -54,6 +54,20 @@ class DelayedAdminRequestTest {
     }
 
     @Test
+    void refusesRequestThatWaitedInAnUnreadSocketDuringTheFencing() {
+        long suspensionNanos = broker.process.getMonotonicNanos();
+        broker.process.pause();
+        setRetention(2_000);
+        broker.process.resume();
+        cluster.scheduler.runForMs(2_000);
+        long nowNanos = broker.process.getMonotonicNanos();
+
+        assertRefused(forwardRequest(
+                createAlteration(1_000), new RequestOrigin(nowNanos, nowNanos - suspensionNanos, () -> true)));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
     void refusesReassignmentThatWaitedInACutOffBroker() {
         cluster.network.blockLink(broker.endpoint, CONTROLLER);
         cluster.network.blockLink(CONTROLLER, broker.endpoint);
@@ -105,7 +119,7 @@ class DelayedAdminRequestTest {
     }
 
     private RequestOrigin createOrigin() {
-        return new RequestOrigin(broker.process.getMonotonicNanos(), clientConnected::get);
+        return new RequestOrigin(broker.process.getMonotonicNanos(), 0, clientConnected::get);
     }
 
     private <R> CompletableFuture<R> forwardRequest(ControllerRequest<R> request, RequestOrigin origin) {

@@ -74,6 +74,20 @@ class AdminTest {
     }
 
     @Test
+    void doesNotForwardARequestWhoseTimeoutEndedBehindAnEarlierOne() {
+        var request =
+                new DeleteTopicsRequestData().setTopicNames(List.of("events")).setTimeoutMs(10_000);
+        client.sendRequest(request, 4);
+        client.sendRequest(request.duplicate().setTimeoutMs(5_000), 4);
+
+        client.receiveResponse(DeleteTopicsResponseData.class);
+        var response = client.receiveResponse(DeleteTopicsResponseData.class);
+
+        assertThat(response.responses().find("events").errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+        assertThat(broker.adminRequests).hasSize(1);
+    }
+
+    @Test
     void reportsUnavailableBrokersAsRetriable() {
         assertThat(ControllerErrors.convertError(ControllerError.BROKER_NOT_AVAILABLE)
                         .exception())

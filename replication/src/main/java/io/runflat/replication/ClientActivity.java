@@ -13,6 +13,7 @@ public final class ClientActivity {
     private static final long NOT_SUSPENDED = Long.MAX_VALUE;
 
     private volatile long suspensionStartMs = NOT_SUSPENDED;
+    private volatile long lastReadDelayStartMs;
     private volatile long lastReadDelayEndMs = Long.MIN_VALUE;
     private volatile boolean outputClosed;
     private volatile boolean closed;
@@ -24,9 +25,16 @@ public final class ClientActivity {
         }
         long nowMs = clock.getMonotonicMs();
         if (isReading && nowMs - suspensionStartMs > MAX_READ_DELAY_MS) {
+            lastReadDelayStartMs = suspensionStartMs;
             lastReadDelayEndMs = nowMs;
         }
         suspensionStartMs = isReading ? NOT_SUSPENDED : nowMs;
+    }
+
+    /** Returns for how long the bytes that were read at the monotonic {@code readTimeMs} may have waited in an unread socket. */
+    public long getReadDelayMs(long readTimeMs) {
+        boolean followsDelay = lastReadDelayEndMs <= readTimeMs && lastReadDelayEndMs >= readTimeMs - MAX_READ_DELAY_MS;
+        return followsDelay ? readTimeMs - lastReadDelayStartMs : 0;
     }
 
     /** A stopping broker has closed its end. The client reacts by closing its own and retrying all unanswered batches. */

@@ -173,7 +173,9 @@ public final class ControllerClient implements ControllerChannel {
             return;
         }
         RequestOrigin origin = call.origin;
-        if (origin != null && (!origin.isConnected().getAsBoolean() || member.wasFencedSince(origin.readTimeNanos()))) {
+        if (origin != null
+                && (!origin.isConnected().getAsBoolean()
+                        || member.wasFencedSince(origin.readTimeNanos() - origin.readDelayNanos()))) {
             call.failCall(ControllerError.NOT_CONTROLLER);
         } else if (selection != null && link != null && link.isWritable()) {
             call.inFlight = true;

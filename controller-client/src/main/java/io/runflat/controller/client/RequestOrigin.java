@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
  * The Kafka request that a broker passes on to the controller.
  *
  * @param readTimeNanos the monotonic time at which the broker read the request. The client may have sent it long before.
- * @param isConnected whether the client still waits for the response. Thread-safe.
+ * @param readDelayNanos for how long the broker had not read the socket before, because earlier requests were waiting
+ * @param isConnected whether the client may still wait for the response. Thread-safe.
  */
-public record RequestOrigin(long readTimeNanos, BooleanSupplier isConnected) {}
+public record RequestOrigin(long readTimeNanos, long readDelayNanos, BooleanSupplier isConnected) {}

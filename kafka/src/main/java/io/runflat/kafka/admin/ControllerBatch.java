@@ -1,6 +1,7 @@
 package io.runflat.kafka.admin;
 
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.kafka.api.RequestContext;
@@ -28,14 +29,17 @@ final class ControllerBatch<E, R> {
 
     private final ControllerChannel controller;
     private final RequestContext context;
+    private final RequestOrigin origin;
     private final long deadlineMs;
     private final ArrayDeque<Element<E, R>> elements = new ArrayDeque<>();
 
     ControllerBatch(ControllerChannel controller, RequestContext context, int requestedTimeoutMs) {
         this.controller = controller;
         this.context = context;
+        // The wait behind the connection's earlier requests counts, since librdkafka stays connected after its timeout.
+        this.origin = context.getOrigin();
         this.deadlineMs =
-                context.getLoop().getClock().getMonotonicMs() + RequestTimeouts.limitTimeout(requestedTimeoutMs);
+                Math.floorDiv(origin.readTimeNanos(), 1_000_000) + RequestTimeouts.limitTimeout(requestedTimeoutMs);
     }
 
     void addElement(E element, Consumer<R> resultSink) {
@@ -72,7 +76,7 @@ final class ControllerBatch<E, R> {
         });
         long timeoutMs = deadlineMs - context.getLoop().getClock().getMonotonicMs();
         if (timeoutMs > 0) {
-            controller.forward(request, context.getOrigin(), timeoutMs, context.getLoop(), callback);
+            controller.forward(request, origin, timeoutMs, context.getLoop(), callback);
         } else {
             callback.accept(request.createErrorResponse(ControllerError.TIMED_OUT));
         }

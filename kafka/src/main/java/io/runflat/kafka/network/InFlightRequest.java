@@ -11,6 +11,7 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.metadata.security.QuotaKey;
 import java.net.SocketAddress;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -111,7 +112,9 @@ public final class InFlightRequest implements RequestContext {
 
     @Override
     public RequestOrigin getOrigin() {
-        return new RequestOrigin(readTimeNanos, connection.getChannel()::isOpen);
+        long readDelayMs = connection.getActivity().getReadDelayMs(Math.floorDiv(readTimeNanos, 1_000_000));
+        return new RequestOrigin(
+                readTimeNanos, TimeUnit.MILLISECONDS.toNanos(readDelayMs), connection.getChannel()::isOpen);
     }
 
     @Override

@@ -92,7 +92,7 @@ final class WireClient {
 
         @Override
         public RequestOrigin getOrigin() {
-            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), () -> true);
+            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), 0, () -> true);
         }
 
         @Override
