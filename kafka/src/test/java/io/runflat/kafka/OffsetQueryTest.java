@@ -229,6 +229,15 @@ class OffsetQueryTest {
                 .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER.code());
     }
 
+    @Test
+    void deletionOfCommittedOffsetsNeedsNoConfirmation() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1);
+        partition.followersAnswer = false;
+
+        assertThat(deleteRecords("events", 3).lowWatermark()).isEqualTo(3);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void delayedDeletionHasNoEffectAfterItsClientClosesOrItsTimeout(boolean closesConnection) {

@@ -153,6 +153,8 @@ public final class LogRangeApis implements ApiFamily {
             int timeoutMs,
             DeleteRecordsPartitionResult result) {
         long startOffset = offset == DeleteRecordsRequest.HIGH_WATERMARK ? leader.getHighWatermark() : offset;
+        // Any other deletion proves the leadership by its commit.
+        boolean dependsOnLogEnd = offset == DeleteRecordsRequest.HIGH_WATERMARK || offset > leader.getHighWatermark();
         long ageNanos = call.getLoop().getClock().getMonotonicNanos() - origin.readTimeNanos();
         if (!origin.isConnected().getAsBoolean() || ageNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
             // The client may have written further records since, or recreated the topic.
@@ -161,7 +163,7 @@ public final class LogRangeApis implements ApiFamily {
             call.completeWithError(Errors.INVALID_TOPIC_EXCEPTION);
         } else if (!mayDeleteRecords(leader, startOffset)) {
             call.completeWithError(Errors.POLICY_VIOLATION);
-        } else if (!leader.isMarkerCommitted() || !call.confirmLeadership(leader)) {
+        } else if (!leader.isMarkerCommitted() || (dependsOnLogEnd && !call.confirmLeadership(leader))) {
             call.retryOrFail(Errors.LEADER_NOT_AVAILABLE);
         } else if (startOffset < 0 || startOffset > leader.getHighWatermark()) {
             call.completeWithError(Errors.OFFSET_OUT_OF_RANGE);
