@@ -59,6 +59,8 @@ class FullFollowerTest {
         cluster.scheduler.runForMs(15_000);
         assertThat(third.getLog().getEndOffset()).isEqualTo(1);
         assertThat(first.getPartition().isLeadershipConfirmed()).isTrue();
+        long queryTimeNanos = first.process.getMonotonicNanos();
+        cluster.scheduler.runUntil(() -> first.getPartition().confirmLeadershipAfter(queryTimeNanos), 100);
 
         third.fileSystem.setFull(false);
         cluster.waitForCatchUp(3);
