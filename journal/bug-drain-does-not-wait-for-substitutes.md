@@ -6,6 +6,6 @@ A tester (a model) drained a broker that permanent substitutes were replacing. T
 
 **Fix.** It waits for every unfinished partition, and plans again if one has no reassignment.
 
-**Test.** `LostBrokerDrainIT`.
+**Test.** `LostReplicaIT.drainWaitsForPermanentSubstitutes`.
 
 **Cost.** A drain whose substitute cannot be released waits until `--timeout` and prints the obstacle.

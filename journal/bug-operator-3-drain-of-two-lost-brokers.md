@@ -12,7 +12,7 @@ has copied its data and waits for a fenced broker does not count toward the limi
 **Rejected.** Replacing the other fenced replicas too. A drain would then move the replicas of a broker that is merely restarting.
 
 **Tests.** `CommitRuleTest.completesReassignmentWithoutALostTargetOnceTheOthersHaveDurableCopies` and
-`LostReplicaTest.removedLeaderHandsOverAndTheMoveCompletesWithoutALostRetainedReplica`.
+`LostReplicaTest.removedLeaderHandsOverAndTheMoveCompletesWithoutALostRetainedReplica`; `LostReplicaIT.movesThatWaitForALostBrokerDoNotDelayTheOthers`.
 
 **Cost.** A move can drop its running source while another replica is down, which leaves two complete copies in service. With fewer than k
 available targets, a drain still waits for the grace period or for a drain of the other broker.

@@ -60,6 +60,7 @@ class BlockedDirectoryTest {
                         process.createLoop("control"),
                         cluster.network.createTransport(process, endpoint),
                         List.of(directories),
+                        List.of(),
                         cluster.scheduler.createRandom(),
                         message -> {
                             throw new AssertionError(message);

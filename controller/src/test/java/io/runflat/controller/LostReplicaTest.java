@@ -4,6 +4,8 @@ import static io.runflat.metadata.Substitute.Role.PERMANENT;
 import static io.runflat.metadata.Substitute.Role.TEMPORARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
@@ -11,6 +13,7 @@ import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
 import java.util.List;
@@ -157,6 +160,36 @@ class LostReplicaTest extends SubstituteFixture {
         assertThat(getSubstitutes())
                 .filteredOn(substitute -> substitute.role() == PERMANENT)
                 .hasSize(3);
+    }
+
+    @Test
+    void directoryThatDoesNotOpenIsFailedAndReplaced() {
+        startCluster(4);
+        DirectoryId lostId = cluster.getBroker(3).directory.id;
+        cluster.unopenedDirectoryIndexes = List.of(0);
+        cluster.restartBroker(3, cluster.createDirectory());
+        cluster.restartBroker(3);
+        runForMs(RETURN_DELAY_MS);
+
+        assertThat(cluster.getImage().brokers().get(3).directories().getFirst())
+                .extracting(BrokerInfo.Directory::id, BrokerInfo.Directory::health)
+                .containsExactly(lostId, DirectoryHealth.FAILED);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, TEMPORARY));
+        runForMs(GRACE_PERIOD_MS);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, PERMANENT));
+    }
+
+    @Test
+    void replacedDirectoryIsNotFailedWhileAnotherDoesNotOpen() {
+        startCluster(3);
+        DirectoryId replacedId = cluster.getBroker(3).directory.id;
+        cluster.unopenedDirectoryIndexes = List.of(1);
+        cluster.restartBroker(3, cluster.createDirectory());
+
+        assertThat(cluster.getImage().brokers().get(3).directories())
+                .noneMatch(directory -> directory.id().equals(replacedId))
+                .extracting(BrokerInfo.Directory::health)
+                .containsExactly(DirectoryHealth.HEALTHY, DirectoryHealth.FAILED);
     }
 
     private void reassignPartition(Integer... targetReplicas) {

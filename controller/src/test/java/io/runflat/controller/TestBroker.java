@@ -47,6 +47,7 @@ final class TestBroker {
                 process.createLoop("control"),
                 cluster.network.createTransport(process, endpoint),
                 List.of(directory),
+                cluster.unopenedDirectoryIndexes,
                 cluster.scheduler.createRandom(),
                 fatalErrors::add);
         leaseExpiryNanos = process.getMonotonicNanos();

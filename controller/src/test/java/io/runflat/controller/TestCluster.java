@@ -59,6 +59,7 @@ final class TestCluster {
     Long brokerHeapBytes;
     long recoveryWaitMs = ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
     long acceptedLossVersion;
+    List<Integer> unopenedDirectoryIndexes = List.of();
     Map<String, String> brokerTopicDefaults;
     TestLog log = new TestLog(scheduler);
     private final Map<Integer, Controller> controllers = new TreeMap<>();

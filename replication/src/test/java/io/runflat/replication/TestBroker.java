@@ -123,7 +123,6 @@ final class TestBroker {
                 id,
                 List.of(shardLoop),
                 hasSecondDirectory ? List.of(directory, secondDirectory) : List.of(directory),
-                false,
                 maxCatchUpBytes,
                 network.createTransport(process, endpoint),
                 controller,

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClusterSimulatorTest {
     private static final int SEED_COUNT = 100;
     private static final int HANDOVER_SEED_COUNT = 40;
+    private static final int PERMANENT_LOSS_SEED_COUNT = 40;
 
     @Test
     void fixedSeedsKeepAllPromisesAndReachTheRareBranches() {
@@ -36,6 +37,16 @@ class ClusterSimulatorTest {
         List<Result> results = LongStream.rangeClosed(1, HANDOVER_SEED_COUNT)
                 .parallel()
                 .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.HANDOVERS, null))
+                .toList();
+
+        assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();
+    }
+
+    @Test
+    void partitionsConvergeWithoutALostBrokerOrDisk() {
+        List<Result> results = LongStream.rangeClosed(1, PERMANENT_LOSS_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> ClusterSimulator.runSeed(seed, Scenario.PERMANENT_LOSS, null))
                 .toList();
 
         assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();

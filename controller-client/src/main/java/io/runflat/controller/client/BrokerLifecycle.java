@@ -69,13 +69,17 @@ public final class BrokerLifecycle {
     private long lastFencedTimeNanos;
     private volatile long brokerEpoch = NO_EPOCH;
 
-    /** {@code onFatalError} gets a message for the operator, on the control loop, when the broker must stop. */
+    /**
+     * @param unopenedIndexes the ascending indexes of the entries of {@code log.dirs} that {@code dataDirectories} lacks
+     * @param onFatalError gets a message for the operator, on the control loop, when the broker must stop
+     */
     public BrokerLifecycle(
             BrokerIdentity identity,
             SortedMap<Integer, Endpoint> controllers,
             EventLoop controlLoop,
             Transport transport,
             List<DataDirectory> dataDirectories,
+            List<Integer> unopenedIndexes,
             RandomGenerator random,
             Consumer<String> onFatalError) {
         this.identity = identity;
@@ -89,7 +93,15 @@ public final class BrokerLifecycle {
                 identity.clusterId(), directories, metadata, loop.getClock(), this::handleRefusal);
         this.client = new ControllerClient(controllers, loop, transport, new Member());
         this.registrar = new BrokerRegistrar(
-                identity, loop, client, directories, metadata, random, this::handleRegistration, this::failBroker);
+                identity,
+                loop,
+                client,
+                directories,
+                unopenedIndexes,
+                metadata,
+                random,
+                this::handleRegistration,
+                this::failBroker);
         this.publisher = new ImagePublisher(loop, metadata, directories, this::handleAppliedImage);
         this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, clusterClock, publisher);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);

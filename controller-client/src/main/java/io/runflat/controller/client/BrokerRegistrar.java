@@ -2,14 +2,20 @@ package io.runflat.controller.client;
 
 import static io.runflat.controller.protocol.RegisterBrokerRequest.NO_EPOCH;
 
+import io.runflat.common.DirectoryHealth;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.BrokerInfo;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Registers this process, retrying until it succeeds or cannot succeed. Belongs to the control loop. */
 final class BrokerRegistrar {
@@ -23,6 +29,7 @@ final class BrokerRegistrar {
     private final EventLoop loop;
     private final ControllerChannel channel;
     private final BrokerDirectories directories;
+    private final List<Integer> unopenedIndexes;
     private final CommittedMetadata metadata;
     private final RandomGenerator random;
     private final LongConsumer onRegistered;
@@ -36,6 +43,7 @@ final class BrokerRegistrar {
             EventLoop loop,
             ControllerChannel channel,
             BrokerDirectories directories,
+            List<Integer> unopenedIndexes,
             CommittedMetadata metadata,
             RandomGenerator random,
             LongConsumer onRegistered,
@@ -44,6 +52,7 @@ final class BrokerRegistrar {
         this.loop = loop;
         this.channel = channel;
         this.directories = directories;
+        this.unopenedIndexes = unopenedIndexes;
         this.metadata = metadata;
         this.random = random;
         this.onRegistered = onRegistered;
@@ -73,10 +82,27 @@ final class BrokerRegistrar {
                 identity.listeners(),
                 identity.internalEndpoint(),
                 identity.shardCount(),
-                directories.getStatuses(),
+                listDirectories(previous == null ? List.of() : previous.directories()),
                 identity.heapBytes(),
                 identity.topicDefaults());
         channel.send(request, REQUEST_TIMEOUT_MS, loop, this::handleResponse);
+    }
+
+    /**
+     * Returns one status for each entry of {@code log.dirs}. An entry that did not open is failed, and has the ID that the
+     * previous registration has at its index. Its replicas thus get substitutes instead of filling the other directories.
+     */
+    private List<DirectoryStatus> listDirectories(List<BrokerInfo.Directory> previous) {
+        List<DirectoryStatus> statuses = new ArrayList<>(directories.getStatuses());
+        Set<DirectoryId> openIds = statuses.stream().map(DirectoryStatus::id).collect(Collectors.toSet());
+        for (int index : unopenedIndexes) {
+            DirectoryId id = index < previous.size()
+                            && !openIds.contains(previous.get(index).id())
+                    ? previous.get(index).id()
+                    : DirectoryId.generate(random);
+            statuses.add(index, new DirectoryStatus(id, DirectoryHealth.FAILED, 0));
+        }
+        return statuses;
     }
 
     void close() {

@@ -44,7 +44,7 @@ final class ReplicaOutages {
             this.currentEpoch = brokerEpoch;
         }
 
-        /** Also true for replicas that look healthy and do not rejoin, such as those of a directory that did not open. */
+        /** Also true for replicas that look healthy and do not rejoin. */
         boolean isPastGracePeriod() {
             return condition.needsSubstitute()
                     ? durationMs >= config.gracePeriodMs()

@@ -36,15 +36,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
     private final List<CommitStallMonitor> stallMonitors;
     private volatile ClusterImage image = ClusterImage.EMPTY;
 
-    /**
-     * @param directoryMissing whether an entry of {@code log.dirs} could not be opened and is not in {@code directories}
-     * @param maxCatchUpBytes a follower with a larger backlog joins at the high watermark
-     */
+    /** @param maxCatchUpBytes a follower with a larger backlog joins at the high watermark */
     public ReplicaManager(
             int brokerId,
             List<? extends EventLoop> shardLoops,
             List<DataDirectory> directories,
-            boolean directoryMissing,
             long maxCatchUpBytes,
             Transport transport,
             ControllerChannel controller,
@@ -59,7 +55,7 @@ public final class ReplicaManager implements Shards, MetadataListener {
         this.shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> {
                     ShardContext context = contexts.get(index);
-                    ShardLogs logs = new ShardLogs(context, index, directories, directoryMissing);
+                    ShardLogs logs = new ShardLogs(context, index, directories);
                     ShardCompactor compactor =
                             new ShardCompactor(index, context.getLoop(), transport, compactionWorker, clusterClock);
                     return new ReplicaShard(index, shardLoops.size(), context, logs, transport, controller, compactor);

@@ -4,8 +4,10 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.state.QuarantineCopy;
 import io.runflat.replication.state.ReplicaState;
@@ -30,18 +32,16 @@ final class ShardLogs {
     private final ShardContext shard;
     private final int shardIndex;
     private final List<DataDirectory> directories;
-    private final boolean directoryMissing;
     /** The logs that are deleted once their copy is in the quarantine, unless a replica opens them first. */
     private final Map<PartitionLog, Object> copyTokens = new HashMap<>();
 
-    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories, boolean directoryMissing) {
+    ShardLogs(ShardContext shard, int shardIndex, List<DataDirectory> directories) {
         this.shard = shard;
         this.shardIndex = shardIndex;
         this.directories = directories;
-        this.directoryMissing = directoryMissing;
     }
 
-    /** Returns null if the log may be in a directory that could not be opened: an empty log must not stand in for it. */
+    /** Returns null if the log is in a directory that did not open. Its replicas could fill the other directories. */
     @Nullable
     ReplicaState openLog(TopicInfo topic, PartitionId partitionId) {
         DirectoryId recordedId = topic.partitions().get(partitionId.index()).getDirectoryId(shard.getBrokerId());
@@ -49,8 +49,7 @@ final class ShardLogs {
                 .or(() -> directories.stream()
                         .filter(candidate -> candidate.getId().equals(recordedId))
                         .findFirst())
-                .or(() ->
-                        directoryMissing && !recordedId.equals(DirectoryId.NONE) ? Optional.empty() : chooseDirectory())
+                .or(() -> isRegistered(recordedId) ? Optional.empty() : chooseDirectory())
                 .orElse(null);
         if (directory == null) {
             LOG.warn(
@@ -65,6 +64,11 @@ final class ShardLogs {
         PartitionLog log = store.findLog(partitionId);
         copyTokens.remove(log);
         return new ReplicaState(shard, directory, store, log != null ? log : store.createLog(partitionId), topic);
+    }
+
+    private boolean isRegistered(DirectoryId directoryId) {
+        BrokerInfo broker = shard.findBroker(shard.getBrokerId());
+        return broker != null && ReplicaCondition.hasDirectory(broker, directoryId);
     }
 
     /** The first shard acts for the whole broker. */

@@ -10,9 +10,11 @@ import io.runflat.replication.shard.ReplicaManager;
 import io.runflat.replication.status.BackfillProgress;
 import io.runflat.storage.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A broker without its Kafka front end: storage, replication, groups and the broker session. Thread-safe. */
 public final class BrokerNode {
@@ -38,6 +40,7 @@ public final class BrokerNode {
                 environment.controlLoop(),
                 environment.transport(),
                 directories,
+                listUnopenedIndexes(environment.disks(), directories),
                 random.split(),
                 environment.fatalErrorHandler());
         controllerChannel = environment.channelDecorator().apply(lifecycle.getChannel());
@@ -45,7 +48,6 @@ public final class BrokerNode {
                 config.identity().brokerId(),
                 environment.shardLoops(),
                 directories,
-                directories.size() < environment.disks().size(),
                 config.maxCatchUpBytes(),
                 lifecycle.getPeerMonitor().createMonitoredTransport(),
                 controllerChannel,
@@ -67,6 +69,15 @@ public final class BrokerNode {
                 directory.getLogStore(index).setClusterClock(lifecycle.getClusterClock());
             }
         }
+    }
+
+    private static List<Integer> listUnopenedIndexes(
+            List<BrokerEnvironment.Disk> disks, List<DataDirectory> directories) {
+        List<Path> openPaths = directories.stream().map(DataDirectory::getPath).toList();
+        return IntStream.range(0, disks.size())
+                .filter(index -> !openPaths.contains(disks.get(index).path()))
+                .boxed()
+                .toList();
     }
 
     /** Recovers the data directories in parallel. Fails with an {@link IOException} only if none of them opens. */
