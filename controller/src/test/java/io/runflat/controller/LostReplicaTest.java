@@ -180,6 +180,19 @@ class LostReplicaTest extends SubstituteFixture {
     }
 
     @Test
+    void directoryThatTheFormerRegistrationOmittedIsFailed() {
+        startCluster(3);
+        DirectoryId lostId = cluster.getBroker(3).directory.id;
+        cluster.restartBroker(3, cluster.createDirectory());
+        cluster.unopenedDirectoryIndexes = List.of(0);
+        cluster.restartBroker(3);
+
+        assertThat(cluster.getImage().brokers().get(3).directories().getFirst())
+                .extracting(BrokerInfo.Directory::id, BrokerInfo.Directory::health)
+                .containsExactly(lostId, DirectoryHealth.FAILED);
+    }
+
+    @Test
     void replacedDirectoryIsNotFailedWhileAnotherDoesNotOpen() {
         startCluster(3);
         DirectoryId replacedId = cluster.getBroker(3).directory.id;

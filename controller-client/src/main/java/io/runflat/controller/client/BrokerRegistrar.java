@@ -9,13 +9,13 @@ import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.protocol.DirectoryStatus;
 import io.runflat.controller.protocol.RegisterBrokerRequest;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.MetadataRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Registers this process, retrying until it succeeds or cannot succeed. Belongs to the control loop. */
 final class BrokerRegistrar {
@@ -82,7 +82,7 @@ final class BrokerRegistrar {
                 identity.listeners(),
                 identity.internalEndpoint(),
                 identity.shardCount(),
-                listDirectories(previous == null ? List.of() : previous.directories()),
+                listDirectories(),
                 identity.heapBytes(),
                 identity.topicDefaults());
         channel.send(request, REQUEST_TIMEOUT_MS, loop, this::handleResponse);
@@ -91,15 +91,21 @@ final class BrokerRegistrar {
     /**
      * Returns one status for each entry of {@code log.dirs}. An entry that did not open is failed, and has the ID that the
      * previous registration has at its index. Its replicas thus get substitutes instead of filling the other directories.
+     * Releases before 0.3.0 register no such entry, so the fallback is the most recently retired ID.
      */
-    private List<DirectoryStatus> listDirectories(List<BrokerInfo.Directory> previous) {
+    private List<DirectoryStatus> listDirectories() {
+        MetadataRecord.Broker registration = metadata.getState().findRegistration(identity.brokerId());
+        List<BrokerInfo.Directory> previous =
+                registration == null ? List.of() : registration.info().directories();
+        List<BrokerInfo.Directory> retired = registration == null ? List.of() : registration.retiredDirectories();
         List<DirectoryStatus> statuses = new ArrayList<>(directories.getStatuses());
-        Set<DirectoryId> openIds = statuses.stream().map(DirectoryStatus::id).collect(Collectors.toSet());
         for (int index : unopenedIndexes) {
-            DirectoryId id = index < previous.size()
-                            && !openIds.contains(previous.get(index).id())
-                    ? previous.get(index).id()
-                    : DirectoryId.generate(random);
+            DirectoryId id = Stream.concat(previous.stream().skip(index).limit(1), retired.stream())
+                    .map(BrokerInfo.Directory::id)
+                    .filter(candidate ->
+                            statuses.stream().map(DirectoryStatus::id).noneMatch(candidate::equals))
+                    .findFirst()
+                    .orElseGet(() -> DirectoryId.generate(random));
             statuses.add(index, new DirectoryStatus(id, DirectoryHealth.FAILED, 0));
         }
         return statuses;
