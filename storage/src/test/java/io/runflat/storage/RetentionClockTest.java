@@ -2,6 +2,7 @@ package io.runflat.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.ClusterClock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,6 +185,27 @@ final class RetentionClockTest {
         storage.scheduler.runForMs(TOLERANCE_MS);
 
         assertThat(log.getStartOffset()).isZero();
+    }
+
+    @Test
+    void writeTimeIsNotBeforeNowIfOneOfThreeClocksIsBehind() {
+        long nowMs = storage.process.getWallClockMs();
+        ClusterClock clock = new ClusterClock(storage.process, 3);
+        clock.addReading("correct", nowMs, storage.process.getMonotonicNanos());
+        clock.addReading("behind", nowMs - YEAR_MS, storage.process.getMonotonicNanos());
+
+        assertThat(clock.getWriteTimeMs()).isBetween(nowMs, nowMs + 1);
+    }
+
+    /** Committed offsets depend on this alone, since no step raises their write times. */
+    @Test
+    void cutoffDoesNotFollowAForwardStepOfAllClocks() {
+        storage.scheduler.runForMs(1_000);
+        long writeTimeMs = storage.clusterClock.getWriteTimeMs();
+        setAllClockErrors(YEAR_MS);
+        storage.scheduler.runForMs(RETENTION_MS / 2);
+
+        assertThat(storage.clusterClock.getExpirationCutoffMs(RETENTION_MS)).isLessThan(writeTimeMs);
     }
 
     @Test
