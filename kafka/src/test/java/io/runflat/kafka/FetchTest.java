@@ -235,6 +235,11 @@ class FetchTest {
         assertThat(getError(fetchOffset(9))).isEqualTo(Errors.NONE);
         assertThat(fetchOffset(1).highWatermark()).isEqualTo(-1);
         assertThat(listOffsets(fetchOffset(0))).containsExactly(0L);
+
+        addBatches(0, 10);
+        FetchRequestData firstBatchOnly =
+                createFetch(topic, createPosition(0, 0)).setMaxBytes(1);
+        assertThat(sendFetch(firstBatchOnly, 18).getFirst().highWatermark()).isEqualTo(-1);
     }
 
     @Test
