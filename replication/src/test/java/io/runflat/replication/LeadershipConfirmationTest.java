@@ -69,7 +69,8 @@ class LeadershipConfirmationTest {
         cluster.scheduler.runForMs(100);
         long timeNanos = leader.process.getMonotonicNanos();
         assertThat(leader.getPartition().confirmLeadershipAfter(timeNanos)).isFalse();
-        cluster.scheduler.runForMs(10);
+        // Less than the time for which a follower delays a report for its disk.
+        cluster.scheduler.runForMs(3);
         assertThat(leader.getPartition().confirmLeadershipAfter(timeNanos)).isTrue();
     }
 

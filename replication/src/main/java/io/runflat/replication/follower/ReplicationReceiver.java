@@ -162,9 +162,11 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     public void onMessage(ByteBuf message) {
         lastReceiveMs = shard.getTimeMs();
         consumedBytes += message.readableBytes();
+        // A client's request may be waiting for the answer to a message without entries, which needs no disk write.
+        boolean hasEntries = message.readableBytes() > LeaderMessages.HEADER_SIZE;
         LeaderMessages.readMessage(message, this);
         scheduleSend(target.kind() == ConnectionKind.LIVE
-                && consumedBytes > target.kind().getWindowBytes() / 2);
+                && (!hasEntries || consumedBytes > target.kind().getWindowBytes() / 2));
     }
 
     @Override
