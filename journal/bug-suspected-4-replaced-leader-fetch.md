@@ -19,4 +19,6 @@ for the followers of all idle partitions.
 **Failed attempt.** A waiting verification first kept its buffers until its timer ran, and the simulator reported a leak at shutdown. Closing the session now ends it.
 
 **Cost.** One more visit to each shard that a Fetch has read. A Fetch that reaches the end without having waited takes a round trip to the followers.
-While a follower is silent or the ISR has fewer than k members, it waits for the next lease instead, about 300 ms at most.
+While a follower is silent or the ISR has fewer than k members, it waits for the next lease instead, about 300 ms by design.
+With three brokers on three shared cores and one client, the median of such a Fetch rose from 0.16 ms to 1.04 ms, and its p99 from 0.45 ms to 5.3 ms
+(one run of 3,000 each). It was 6.05 ms until followers answered a message without entries at once.
