@@ -10,4 +10,4 @@
 
 **Test.** `DiskOperationsIT.logCommandsFindALostWalFileAndChangeNothing`, `DirectoryInspectionTest.findsAMissingSegmentWithoutReadingBatches`.
 
-**Cost.** `log dump | head` now ends with an error message. Invalid arguments still print no JSON object.
+**Cost.** `log dump | head` now ends with an error message.

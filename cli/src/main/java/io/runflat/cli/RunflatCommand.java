@@ -4,6 +4,7 @@ import io.runflat.cli.operator.BrokerCommand;
 import io.runflat.cli.operator.ClusterCommand;
 import io.runflat.cli.operator.LogCommand;
 import io.runflat.cli.operator.PartitionCommand;
+import io.runflat.cli.operator.UsageErrorHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -35,10 +36,16 @@ public final class RunflatCommand {
     /** @param additionalCommands the classes of subcommands from outside the production archive */
     public static void runAndExit(String[] arguments, Class<?>... additionalCommands) {
         Logging.configureForTool();
+        System.exit(createCommandLine(additionalCommands).execute(arguments));
+    }
+
+    static CommandLine createCommandLine(Class<?>... additionalCommands) {
         CommandLine commandLine = new CommandLine(new RunflatCommand());
         for (Class<?> command : additionalCommands) {
             commandLine.addSubcommand(command);
         }
-        System.exit(commandLine.setExpandAtFiles(false).execute(arguments));
+        return commandLine
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler(new UsageErrorHandler(commandLine.getParameterExceptionHandler()));
     }
 }
