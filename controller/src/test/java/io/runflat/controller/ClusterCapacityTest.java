@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
@@ -22,12 +23,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterCapacityTest {
     private static final int MAX_REPLICA_COUNT = 100;
     private static final String LIST_SETTING = TopicSetting.LEADER_THROTTLED_REPLICAS.getName();
 
-    private final TestCluster cluster = new TestCluster(3);
+    private TestCluster cluster = new TestCluster(3);
 
     @Test
     void limitsTheReplicasOfEachBrokerByItsHeapAndAllowsDeletion() {
@@ -92,6 +94,20 @@ class ClusterCapacityTest {
                         .getFirst()
                         .outcome())
                 .isEqualTo(Outcome.SUCCESS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "substitutes-exceed-replica-limit", withExceptions = AssertionError.class)
+    void brokerAtItsReplicaLimitGetsNoSubstitute() {
+        cluster = new TestCluster(3, new SubstituteConfig(true, 10_000, 100_000), _ -> null, _ -> {});
+        startSmallBroker();
+        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+        createTopic("full", MAX_REPLICA_COUNT, 4);
+
+        cluster.crashBroker(3);
+        cluster.scheduler.runForMs(5_000);
+
+        assertThat(cluster.getPartition(partitionId).substitutes()).isEmpty();
     }
 
     /** Its heap allows {@link #MAX_REPLICA_COUNT} replicas and 256,000 bytes of metadata. */

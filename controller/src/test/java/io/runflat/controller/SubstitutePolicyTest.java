@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When and where the controller assigns substitutes, and when it retires them. */
 class SubstitutePolicyTest extends SubstituteFixture {
@@ -247,6 +248,18 @@ class SubstitutePolicyTest extends SubstituteFixture {
 
         cluster.restartBroker(4);
         cluster.waitUntil(() -> getPartition().canEnterSlot(4), RETURN_DELAY_MS);
+    }
+
+    /** Broker 3 sends heartbeats and reports a healthy directory, but its replica never catches up. */
+    @Test
+    @ExpectedToFail(value = "overloaded-follower-stays-out-of-sync", withExceptions = AssertionError.class)
+    void replicaThatNeverCatchesUpGetsASubstitute() {
+        startCluster(4);
+        changeIsr(List.of(1, 2), List.of());
+
+        runForMs(2 * GRACE_PERIOD_MS);
+
+        assertThat(getPartition().replicas()).contains(4);
     }
 
     private Map<Integer, Long> countSubstitutes(Substitute.Role role) {

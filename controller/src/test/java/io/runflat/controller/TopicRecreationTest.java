@@ -11,6 +11,7 @@ import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deleted topic on brokers 1 and 2, and a successor on broker 3. A paused broker stands for an isolated one. */
 class TopicRecreationTest {
@@ -85,6 +86,17 @@ class TopicRecreationTest {
         cluster.waitUntil(() -> cluster.getImage().topics().isEmpty(), 100);
         assertThat(deleted).isNotDone();
         assertThat(createSuccessor().isSuccess()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "deleted-topic-name-stays-reserved", withExceptions = AssertionError.class)
+    void nameBecomesReusableAlthoughTheIsrNeverReturns() {
+        cluster.crashBroker(1);
+        cluster.crashBroker(2);
+        cluster.send(deletion);
+        cluster.scheduler.runForMs(600_000);
+
+        assertThat(createSuccessor()).isEqualTo(Outcome.SUCCESS);
     }
 
     private void deleteWithIsolatedIsr() {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest {
     private final GroupCluster cluster = new GroupCluster(1);
@@ -200,5 +201,18 @@ class FailoverTest {
         log.replicas.get(2).frozen = false;
         cluster.moveCoordinator(2);
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L, ORDERS_1, 7L));
+    }
+
+    /** The new leader has applied its whole log, but cannot commit its marker. */
+    @Test
+    @ExpectedToFail(value = "no-offset-fetch-after-election-without-writes", withExceptions = AssertionError.class)
+    void fetchesOffsetsAfterAnElectionWhileThePartitionRefusesWrites() {
+        cluster.commitOffset(ORDERS_0, 5);
+        cluster.runForMs(10);
+        log.appendError = PartitionError.NOT_ENOUGH_REPLICAS;
+        cluster.suspendCoordinator(1);
+        cluster.runForMs(10_000);
+
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
     }
 }

@@ -53,19 +53,6 @@ public final class GroupCluster {
     static final int MAX_GROUP_SIZE = 3;
     static final int SNAPSHOT_MIN_BYTES = 4_096;
     static final int MEMORY_BYTES = 8 << 20;
-    private static final GroupConfig CONFIG = new GroupConfig(
-            1,
-            3,
-            RETENTION_MS,
-            CHECK_INTERVAL_MS,
-            5_000,
-            4_096,
-            INITIAL_DELAY_MS,
-            6_000,
-            60_000,
-            MAX_GROUP_SIZE,
-            MEMORY_BYTES,
-            SNAPSHOT_MIN_BYTES);
 
     final SimulationScheduler scheduler;
     final FakeLog log;
@@ -89,6 +76,10 @@ public final class GroupCluster {
 
     /** Starts a broker that has to load the log, and returns its ID. */
     int addBroker() {
+        return addBroker(MEMORY_BYTES);
+    }
+
+    int addBroker(int memoryBytes) {
         int brokerId = brokers.size();
         processes.add(scheduler.createProcess("broker-" + brokerId));
         EventLoop loop = processes.getLast().createLoop("shard");
@@ -97,7 +88,7 @@ public final class GroupCluster {
         FakeShard shard = new FakeShard(loop, replica, this::createImage);
         shards.add(shard);
         brokers.add(GroupCoordinators.start(
-                CONFIG,
+                createConfig(memoryBytes),
                 TopicDefaults.STANDARD,
                 shard,
                 new FakeController(),
@@ -125,6 +116,13 @@ public final class GroupCluster {
     /** Gives the topic a new ID. */
     public void recreateTopic(String name) {
         topicIds.put(name, TopicId.generate(scheduler.createRandom()));
+    }
+
+    /** Raises the leader epoch of every partition, since they share the state of the offsets partition. */
+    public void raiseLeaderEpochTo(int leaderEpoch) {
+        while (log.getInfo().leaderEpoch() < leaderEpoch) {
+            moveCoordinator(log.getInfo().leader());
+        }
     }
 
     /** Elects a leader whose marker does not commit. */
@@ -204,6 +202,22 @@ public final class GroupCluster {
 
     GroupError deleteGroup() {
         return runCall(callback -> getLeader().deleteGroup(GROUP_ID, callback));
+    }
+
+    private static GroupConfig createConfig(int memoryBytes) {
+        return new GroupConfig(
+                1,
+                3,
+                RETENTION_MS,
+                CHECK_INTERVAL_MS,
+                5_000,
+                4_096,
+                INITIAL_DELAY_MS,
+                6_000,
+                60_000,
+                MAX_GROUP_SIZE,
+                memoryBytes,
+                SNAPSHOT_MIN_BYTES);
     }
 
     private ClusterImage createImage() {

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryLimitTest {
     private static final String LARGE_METADATA = "m".repeat(4_000);
@@ -135,6 +136,17 @@ class MemoryLimitTest {
 
         assertThat(cluster.awaitResult(commits.getLast()).error()).isEqualTo(GroupError.MESSAGE_TOO_LARGE);
         assertThat(commits.getFirst()).isNotDone();
+    }
+
+    @Test
+    @ExpectedToFail(value = "follower-exceeds-group-memory", withExceptions = AssertionError.class)
+    void followerStaysWithinItsOwnLimit() {
+        commitLargeOffsets(500, true);
+
+        int followerId = cluster.addBroker(MEMORY_BYTES / 4);
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getBroker(followerId).getMemoryBytes()).isLessThanOrEqualTo(MEMORY_BYTES / 4);
     }
 
     /** Commits one large offset to each of {@code count} groups, or as many to one group. */

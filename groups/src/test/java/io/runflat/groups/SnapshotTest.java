@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotTest {
     private static final int LARGE_OFFSET_COUNT = 400;
@@ -183,6 +184,23 @@ class SnapshotTest {
         moveToNewBroker();
 
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 1L, ORDERS_1, 3L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "lost-range-blocks-all-groups", withExceptions = AssertionError.class)
+    void newGroupCommitsDespiteALostRangeOfOtherGroups() {
+        OffsetRange lost = loseSecondOfThreeCommits();
+        log.appendError = PartitionError.STORAGE_ERROR;
+        int brokerId = cluster.addBroker();
+        log.replicas.get(brokerId).lostRange = lost;
+        cluster.moveCoordinator(brokerId);
+        log.appendError = PartitionError.NONE;
+        cluster.runForMs(60_000);
+
+        var offsets = new TreeMap<>(Map.of(ORDERS_0, new CommittedOffset(1, -1, "")));
+        var commit = cluster.startCommit(new CommitRequest("new-group", MemberIdentity.NONE, -1, -1, offsets));
+
+        assertThat(cluster.awaitResult(commit).error()).isEqualTo(GroupError.NONE);
     }
 
     private OffsetRange loseSecondOfThreeCommits() {

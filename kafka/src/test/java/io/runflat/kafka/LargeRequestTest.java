@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeRequestTest {
     private static final int PARTITION_COUNT = 5_000;
@@ -150,6 +152,25 @@ class LargeRequestTest {
         assertThat(client.isClosedWithin(100)).isTrue();
         assertThat(other.callApi(ALL_TOPICS, 12, MetadataResponseData.class).topics())
                 .hasSize(1);
+    }
+
+    /** "Aa" and "BB" have the same hash code. The simulated clock stands still while a worker decodes. */
+    @Test
+    @ExpectedToFail(value = "colliding-names-occupy-a-worker", withExceptions = AssertionError.class)
+    void refusesCollidingTopicNamesBeforeTheirTableGrows() {
+        int nameCount = 1_024;
+        var topics = new CreateTopicsRequestData.CreatableTopicCollection(nameCount);
+        for (int index = 0; index < nameCount; index++) {
+            String name =
+                    Integer.toBinaryString(nameCount + index).replace("0", "Aa").replace("1", "BB");
+            topics.add(new CreateTopicsRequestData.CreatableTopic().setName(name));
+        }
+
+        client.sendRequest(new CreateTopicsRequestData().setTopics(topics), 7);
+        boolean isRefused = client.isClosedWithin(1_000);
+        broker.scheduler.runForMs(120_000); // An accepted request holds its heap until its timeout.
+
+        assertThat(isRefused).isTrue();
     }
 
     private FetchRequestData createWideFetch() {

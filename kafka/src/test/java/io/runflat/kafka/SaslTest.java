@@ -248,6 +248,33 @@ class SaslTest {
         assertThat(logIn(client, "alice").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
     }
 
+    @Test
+    @ExpectedToFail(value = "deleted-credential-keeps-connections", withExceptions = AssertionError.class)
+    void deletionOfACredentialEndsItsSessions() throws GeneralSecurityException {
+        SecurityState state = new SecurityState();
+        state.setCredential(
+                new ScramCredential.Key("alice", ScramMechanism.SHA_256),
+                createCredential(ScramMechanism.SHA_256, "initial"));
+        broker.securityImage = state.createImage();
+        logIn(client, "alice");
+
+        broker.securityImage = new SecurityState().createImage();
+        client.sendRequest(METADATA, 12);
+
+        assertThat(client.isClosedWithin(10_000)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "deleted-credential-restores-bootstrap-password", withExceptions = AssertionError.class)
+    void deletionOfACredentialDoesNotRestoreTheBootstrapPassword() {
+        storeCredential("admin");
+        logIn(broker.connectClient(), "admin");
+
+        broker.securityImage = new SecurityState().createImage();
+
+        assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+    }
+
     private static ScramCredential createCredential(ScramMechanism mechanism, String password)
             throws GeneralSecurityException {
         byte[] salt = new byte[26];

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries that arrive after elections, after the removal of their original, or after the expiration of their producer. */
 class LateRetryTest {
@@ -159,6 +160,16 @@ class LateRetryTest {
 
         assertThat(sendBatch(batch).baseOffset).isZero();
         assertThat(sendBatch(createBatch(1)).error).isEqualTo(PartitionError.TOPIC_RULE_VIOLATED);
+    }
+
+    /** Sarama 1.50 can hang after the two refusals that precede the acceptance. */
+    @Test
+    @ExpectedToFail(value = "expired-producer-is-refused-twice", withExceptions = AssertionError.class)
+    void nextBatchOfAnExpiredProducerIsAcceptedAtTheFirstAttempt() {
+        sendBatch(createBatch(0));
+        expireProducers();
+
+        assertThat(sendBatch(createBatch(1)).error).isEqualTo(PartitionError.NONE);
     }
 
     private void useLogAppendTime() {

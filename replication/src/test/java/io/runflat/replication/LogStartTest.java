@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients see a log start only once no replica can serve the records below it again. */
 class LogStartTest {
@@ -87,6 +88,20 @@ class LogStartTest {
         cluster.waitUntil(() -> !results.isEmpty());
         assertThat(results).containsExactly(PartitionError.NONE);
         assertThat(first.getPartition().isLeadershipConfirmed()).isFalse();
+    }
+
+    /** A fetch waits at the offsets between the committed log start and the local one. */
+    @Test
+    @ExpectedToFail(value = "expired-offsets-wait-for-commit", withExceptions = AssertionError.class)
+    void expiredOffsetIsReadableOrReportedAsDeletedWhileNothingCommits() {
+        second.setDiskStalled(true);
+        third.setDiskStalled(true);
+
+        expireRecordsBelow(first, 2);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(first.getPartition().getCommittedLogStartOffset())
+                .isEqualTo(first.getLog().getStartOffset());
     }
 
     /** Raises the log start in the storage layer, as retention does. */

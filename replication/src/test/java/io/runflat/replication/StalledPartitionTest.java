@@ -6,6 +6,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition that cannot commit does not hold up the other responses of a connection. */
 class StalledPartitionTest {
@@ -78,6 +79,20 @@ class StalledPartitionTest {
             cluster.scheduler.runForMs(300);
             assertThat(leader.directory.getDurableSequence()).isGreaterThan(sequence);
         }
+    }
+
+    /** Responses leave a connection in request order, so the unanswered batch delays the client's other partitions. */
+    @Test
+    @ExpectedToFail(value = "stalled-partition-delays-its-connection", withExceptions = AssertionError.class)
+    void batchWithoutIdempotenceIsAnsweredDuringAStallOfTwoDisks() {
+        cluster.getBroker(1).clientsHaveOtherPartitions = true;
+        cluster.getBroker(2).setDiskStalled(true);
+        cluster.getBroker(3).setDiskStalled(true);
+
+        TestBroker.AppendResult result = cluster.getBroker(1).appendFromClient(1, 1);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(result.isDone()).isTrue();
     }
 
     private void setDisksStalled(boolean stalled) {

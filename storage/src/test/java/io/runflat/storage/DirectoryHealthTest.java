@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DirectoryHealthTest {
     private final SimulatedStorage storage = new SimulatedStorage(3).startDirectory();
@@ -230,5 +231,50 @@ final class DirectoryHealthTest {
         storage.scheduler.runForMs(2 * storage.config.timing().tickMs());
 
         assertThat(storage.directory.getHealth()).isEqualTo(DirectoryHealth.FAILED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "unreadable-sector-fails-directory-again", withExceptions = AssertionError.class)
+    void unreadableSectorDoesNotFailTheDirectoryAgainAfterARestart() {
+        storage.appendCommittedBatches(log, 400, 500);
+        storage.closeDirectory();
+        Path segment = storage.listFiles(".log").getFirst();
+        long sectorPosition = 8_192;
+        ReadInterceptor disk = new ReadInterceptor(storage.fileSystem, (file, position, sizeBytes) -> {
+            if (file.equals(segment) && position <= sectorPosition && sectorPosition < position + sizeBytes) {
+                throw new IOException("Unreadable sector at position " + sectorPosition + " of " + file);
+            }
+        });
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(1 << 20, 1_000));
+        disk.startDirectory(storage);
+        storage.scheduler.runForMs(5_000);
+
+        storage.losePower();
+        disk.startDirectory(storage);
+        storage.scheduler.runForMs(5_000);
+
+        assertThat(storage.directory.getHealth()).isEqualTo(HEALTHY);
+    }
+
+    /** One frame of 2 MiB per 200 ms is a disk of 10 MiB/s. */
+    @Test
+    @ExpectedToFail(value = "wal-backlog-delays-other-partitions", withExceptions = AssertionError.class)
+    void backlogOfOneLogDoesNotDelayAnotherLog() {
+        SimulatedStorage large = new SimulatedStorage(4);
+        large.config = StorageConfig.createDefault(2L << 30, 8L << 30);
+        PartitionLog floodedLog = large.startDirectory().createLog(0);
+        PartitionLog quietLog = large.createLog(1);
+        large.waitUntilDurable(quietLog);
+        large.walLoop.setLatencyNanos(200_000_000, 200_000_000);
+        int batchBytes = 1 << 16;
+        for (int count = 0; count < 512 && large.getStore(0).hasCapacity(batchBytes); count++) {
+            large.appendBatch(floodedLog, batchBytes);
+        }
+        large.scheduler.runForMs(10);
+        long startMs = large.scheduler.getNowMs();
+
+        large.appendCommittedBatches(quietLog, 1, 200);
+
+        assertThat(large.scheduler.getNowMs() - startMs).isLessThan(1_000);
     }
 }

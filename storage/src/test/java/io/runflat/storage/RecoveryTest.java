@@ -17,13 +17,16 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One test for each row of the recovery decision table that concerns the WAL, the checkpoint or the identity. */
 final class RecoveryTest {
@@ -393,6 +396,26 @@ final class RecoveryTest {
 
         assertThat(storage.directory.getId()).isEqualTo(originalId);
         storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    /** A directory can report only the corruption that it has read. */
+    @Test
+    @ExpectedToFail(value = "wal-corruption-is-not-reported", withExceptions = AssertionError.class)
+    void corruptWalFrameIsReadBeforeACheckpointSupersedesIt() throws IOException {
+        StorageConfig.Scrub scrub = new StorageConfig.Scrub(1 << 20, 20_000);
+        storage.config = storage.config.withScrub(scrub);
+        storage.losePower();
+        Set<Path> readFiles = new HashSet<>();
+        new ReadInterceptor(storage.fileSystem, (file, _, _) -> readFiles.add(file)).startDirectory(storage);
+        TestBatch batch =
+                storage.appendCommittedBatches(storage.createLog(0), 5, 200).get(2);
+        Path walFile = findBatch(batch, ".wal").file();
+        corruptBatch(batch, ".wal");
+        readFiles.clear();
+
+        storage.scheduler.runForMs(2 * scrub.intervalMs());
+
+        assertThat(readFiles).contains(walFile);
     }
 
     private List<TestBatch> writeBatchesAndLosePower(int count) {

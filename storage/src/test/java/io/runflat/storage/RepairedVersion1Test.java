@@ -1,7 +1,9 @@
 package io.runflat.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
@@ -14,6 +16,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens a directory that format version 1 has repaired in place, with {@link StorageConfig#createTiny}. Timestamps equal
@@ -69,6 +72,38 @@ final class RepairedVersion1Test {
         storage.repairRange(log, createBatches(10, 20, 200));
 
         assertThat(storage.readToEnd(log, 0)).isEqualTo(TestBatch.encodeBatches(createBatches(0, 50, 200)));
+    }
+
+    /** The second block comes from a segment whose batches have the same offsets, epochs and sizes. */
+    @Test
+    @ExpectedToFail(value = "foreign-block-in-old-segment", withExceptions = AssertionError.class)
+    void foreignBlockAfterTheFirstIsNotServed() throws IOException {
+        Path segment = storage.listFiles(".log").stream()
+                .filter(file -> file.toString().contains(SimulatedStorage.getPartitionId(2) + "_0_"))
+                .findFirst()
+                .orElseThrow();
+        List<TestBatch> batches = createBatches(20, 50, 200);
+        String content = new String(DirectoryImage.readFile(storage, segment), ISO_8859_1);
+        for (TestBatch batch : batches) {
+            TestBatch foreignBatch = new TestBatch(1, batch.baseOffset(), 1, 200, batch.timestampMs() - 1, -1, -1);
+            content = content.replace(
+                    new String(batch.toBytes(), ISO_8859_1), new String(foreignBatch.toBytes(), ISO_8859_1));
+        }
+        try (FileHandle file = storage.fileSystem.openFile(segment, FileSystem.OpenMode.BUFFERED)) {
+            file.write(
+                    ByteBuffer.wrap(content.getBytes(ISO_8859_1), FileSystem.BLOCK_SIZE, FileSystem.BLOCK_SIZE)
+                            .slice(),
+                    FileSystem.BLOCK_SIZE);
+        }
+
+        PartitionLog log = storage.startDirectory().findLog(2);
+
+        for (TestBatch batch : batches) {
+            ByteBuf output = Unpooled.buffer();
+            if (storage.readOnce(log, batch.baseOffset(), 1, output) == ReadStatus.OK) {
+                assertThat(output).as("batch at offset %d", batch.baseOffset()).isEqualTo(batch.encodeBatch());
+            }
+        }
     }
 
     private void checkLogs() {

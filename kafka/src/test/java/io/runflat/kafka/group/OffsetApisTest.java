@@ -31,6 +31,7 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetApisTest {
     private static final Uuid ORDERS_ID = new Uuid(ORDERS.high(), ORDERS.low());
@@ -149,6 +150,37 @@ class OffsetApisTest {
             assertThat(stored.key().get()).as("format version").isEqualTo((byte) 1);
             assertThat(stored.valueSize()).isGreaterThan(600);
         });
+    }
+
+    /** The commit has leader epoch 7 of the deleted topic. The successor's epochs start above it. */
+    @Test
+    @ExpectedToFail(value = "old-position-committed-to-recreated-topic", withExceptions = AssertionError.class)
+    void positionInADeletedTopicIsNotCommittedToItsSuccessor() {
+        cluster.raiseLeaderEpochTo(8);
+        cluster.recreateTopic("orders");
+
+        commitOffsets(9, "", 0);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
+    }
+
+    /** The client has timed out, closed its connection and committed again before the broker reads the first commit. */
+    @Test
+    @ExpectedToFail(value = "timed-out-commit-overwrites-later-commit", withExceptions = AssertionError.class)
+    void commitOfAClosedConnectionDoesNotOverwriteALaterCommit() {
+        WireClient closedClient = new WireClient(cluster, 0);
+        closedClient.connected = false;
+        var topic = new OffsetCommitRequestTopic()
+                .setName("orders")
+                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(41)));
+        commitOffsets(9, "", 0);
+
+        closedClient.sendRequest(
+                new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic)),
+                9,
+                OffsetCommitResponseData.class);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }
 
     private List<Errors> commitOffsets(int version, String metadata, Integer... partitionIndexes) {

@@ -26,6 +26,7 @@ final class WireClient {
 
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
+    boolean connected = true;
     ClientSoftware software = ClientSoftware.OTHER;
 
     WireClient(GroupCluster cluster, int brokerId) {
@@ -92,7 +93,7 @@ final class WireClient {
 
         @Override
         public RequestOrigin getOrigin() {
-            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), 0, () -> true);
+            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), 0, () -> connected);
         }
 
         @Override
