@@ -252,7 +252,7 @@ final class ActiveController {
                     AllocateProducerIdsRequest _,
                     DescribeQuorumRequest _ -> false;
             default ->
-                knownVersion < responses.getConfirmedAdminVersion() || knownVersion < brokers.getLastFencingVersion();
+                knownVersion < responses.getConfirmedVersion(body) || knownVersion < brokers.getLastFencingVersion();
         };
     }
 
@@ -279,7 +279,8 @@ final class ActiveController {
                     }
                     long recordCount = writer.getRecordCount();
                     byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
-                    responses.sendAfterBrokersApply(responder, body, writer.getRecordCount() > recordCount, condition);
+                    responses.sendAfterBrokersApply(
+                            request, responder, body, writer.getRecordCount() > recordCount, condition);
                     if (writer.isBatchLarge()) {
                         writer.flushBatch();
                     }

@@ -2,9 +2,16 @@ package io.runflat.controller;
 
 import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.CreateAclsRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteAclsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.service.Responder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -25,7 +32,7 @@ final class PendingResponses {
         private final boolean wroteRecords;
         private final BooleanSupplier condition;
         private Stage stage;
-        private long requestVersion;
+        private Runnable onBrokersApplied = () -> {};
         private long version;
         private long ageMs;
 
@@ -41,18 +48,30 @@ final class PendingResponses {
     private final MetadataWriter writer;
     private final LongSupplier lowestAppliedVersion;
     private final List<Pending> responses = new ArrayList<>();
-    private long confirmedAdminVersion;
+    private final long initialVersion;
+    private final Map<Class<?>, Long> confirmedVersions = new HashMap<>();
 
     /** {@code lowestAppliedVersion} is the minimum over the unfenced brokers. */
     PendingResponses(MetadataWriter writer, LongSupplier lowestAppliedVersion) {
         this.writer = writer;
         this.lowestAppliedVersion = lowestAppliedVersion;
-        this.confirmedAdminVersion = writer.getCommittedVersion();
+        this.initialVersion = writer.getCommittedVersion();
     }
 
-    /** The metadata version of the last admin request whose result a client may have received, in this term or earlier. */
-    long getConfirmedAdminVersion() {
-        return confirmedAdminVersion;
+    /**
+     * The metadata version of the last admin request that {@code request} could overwrite, and whose result a client may have
+     * received, in this term or earlier. Other kinds do not count, so that they cannot starve a distant sender.
+     */
+    long getConfirmedVersion(ControllerRequest<?> request) {
+        return confirmedVersions.getOrDefault(getKind(request), initialVersion);
+    }
+
+    private static Class<?> getKind(ControllerRequest<?> request) {
+        return switch (request) {
+            case DeleteTopicsRequest _ -> CreateTopicsRequest.class;
+            case DeleteAclsRequest _ -> CreateAclsRequest.class;
+            default -> request.getClass();
+        };
     }
 
     boolean isFull() {
@@ -69,13 +88,21 @@ final class PendingResponses {
     }
 
     /** Waits for {@code condition}, and then until every unfenced broker has applied the metadata of that moment. */
-    void sendAfterBrokersApply(Responder responder, byte[] body, boolean wroteRecords, BooleanSupplier condition) {
-        addResponse(new Pending(responder, body, wroteRecords, condition, Stage.AWAIT_CONDITION));
+    void sendAfterBrokersApply(
+            ControllerRequest<?> request,
+            Responder responder,
+            byte[] body,
+            boolean wroteRecords,
+            BooleanSupplier condition) {
+        Pending pending = new Pending(responder, body, wroteRecords, condition, Stage.AWAIT_CONDITION);
+        Class<?> kind = getKind(request);
+        long requestVersion = writer.getWrittenVersion();
+        pending.onBrokersApplied = () -> confirmedVersions.merge(kind, requestVersion, Math::max);
+        addResponse(pending);
     }
 
     private void addResponse(Pending pending) {
-        pending.requestVersion = writer.getWrittenVersion();
-        pending.version = pending.requestVersion;
+        pending.version = writer.getWrittenVersion();
         if (!advanceResponse(pending, lowestAppliedVersion)) {
             responses.add(pending);
         }
@@ -116,7 +143,7 @@ final class PendingResponses {
             pending.version = writer.getWrittenVersion();
         }
         if (pending.stage == Stage.AWAIT_BROKERS && appliedVersion.getAsLong() >= pending.version) {
-            confirmedAdminVersion = Math.max(confirmedAdminVersion, pending.requestVersion);
+            pending.onBrokersApplied.run();
             // A broker may have been left out because of a fencing record that has not committed yet.
             pending.stage = Stage.AWAIT_COMMIT;
             pending.version = writer.getWrittenVersion();

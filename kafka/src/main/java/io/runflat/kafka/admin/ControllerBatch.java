@@ -76,7 +76,8 @@ final class ControllerBatch<E, R> {
         });
         long timeoutMs = deadlineMs - context.getLoop().getClock().getMonotonicMs();
         if (timeoutMs > 0) {
-            controller.forward(request, origin, timeoutMs, context.getLoop(), callback);
+            context.runAfterPossibleClose(
+                    () -> controller.forward(request, origin, timeoutMs, context.getLoop(), callback));
         } else {
             callback.accept(request.createErrorResponse(ControllerError.TIMED_OUT));
         }
