@@ -252,7 +252,7 @@ final class ActiveController {
                     AllocateProducerIdsRequest _,
                     DescribeQuorumRequest _ -> false;
             default ->
-                knownVersion < responses.getConfirmedVersion(body) || knownVersion < brokers.getLastFencingVersion();
+                knownVersion < responses.getConfirmedAdminVersion() || knownVersion < brokers.getLastFencingVersion();
         };
     }
 
@@ -279,8 +279,7 @@ final class ActiveController {
                     }
                     long recordCount = writer.getRecordCount();
                     byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
-                    responses.sendAfterBrokersApply(
-                            request, responder, body, writer.getRecordCount() > recordCount, condition);
+                    responses.sendAfterBrokersApply(responder, body, writer.getRecordCount() > recordCount, condition);
                     if (writer.isBatchLarge()) {
                         writer.flushBatch();
                     }

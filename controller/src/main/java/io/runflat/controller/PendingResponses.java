@@ -2,16 +2,9 @@ package io.runflat.controller;
 
 import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.protocol.ControllerError;
-import io.runflat.controller.protocol.ControllerRequest;
-import io.runflat.controller.protocol.CreateAclsRequest;
-import io.runflat.controller.protocol.CreateTopicsRequest;
-import io.runflat.controller.protocol.DeleteAclsRequest;
-import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.service.Responder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -32,7 +25,7 @@ final class PendingResponses {
         private final boolean wroteRecords;
         private final BooleanSupplier condition;
         private Stage stage;
-        private Runnable onBrokersApplied = () -> {};
+        private long requestVersion;
         private long version;
         private long ageMs;
 
@@ -48,30 +41,18 @@ final class PendingResponses {
     private final MetadataWriter writer;
     private final LongSupplier lowestAppliedVersion;
     private final List<Pending> responses = new ArrayList<>();
-    private final long initialVersion;
-    private final Map<Class<?>, Long> confirmedVersions = new HashMap<>();
+    private long confirmedAdminVersion;
 
     /** {@code lowestAppliedVersion} is the minimum over the unfenced brokers. */
     PendingResponses(MetadataWriter writer, LongSupplier lowestAppliedVersion) {
         this.writer = writer;
         this.lowestAppliedVersion = lowestAppliedVersion;
-        this.initialVersion = writer.getCommittedVersion();
+        this.confirmedAdminVersion = writer.getCommittedVersion();
     }
 
-    /**
-     * The metadata version of the last admin request that {@code request} could overwrite, and whose result a client may have
-     * received, in this term or earlier. Other kinds do not count, so that they cannot starve a distant sender.
-     */
-    long getConfirmedVersion(ControllerRequest<?> request) {
-        return confirmedVersions.getOrDefault(getKind(request), initialVersion);
-    }
-
-    private static Class<?> getKind(ControllerRequest<?> request) {
-        return switch (request) {
-            case DeleteTopicsRequest _ -> CreateTopicsRequest.class;
-            case DeleteAclsRequest _ -> CreateAclsRequest.class;
-            default -> request.getClass();
-        };
+    /** The metadata version of the last admin request whose result a client may have received, in this term or earlier. */
+    long getConfirmedAdminVersion() {
+        return confirmedAdminVersion;
     }
 
     boolean isFull() {
@@ -88,21 +69,13 @@ final class PendingResponses {
     }
 
     /** Waits for {@code condition}, and then until every unfenced broker has applied the metadata of that moment. */
-    void sendAfterBrokersApply(
-            ControllerRequest<?> request,
-            Responder responder,
-            byte[] body,
-            boolean wroteRecords,
-            BooleanSupplier condition) {
-        Pending pending = new Pending(responder, body, wroteRecords, condition, Stage.AWAIT_CONDITION);
-        Class<?> kind = getKind(request);
-        long requestVersion = writer.getWrittenVersion();
-        pending.onBrokersApplied = () -> confirmedVersions.merge(kind, requestVersion, Math::max);
-        addResponse(pending);
+    void sendAfterBrokersApply(Responder responder, byte[] body, boolean wroteRecords, BooleanSupplier condition) {
+        addResponse(new Pending(responder, body, wroteRecords, condition, Stage.AWAIT_CONDITION));
     }
 
     private void addResponse(Pending pending) {
-        pending.version = writer.getWrittenVersion();
+        pending.requestVersion = writer.getWrittenVersion();
+        pending.version = pending.requestVersion;
         if (!advanceResponse(pending, lowestAppliedVersion)) {
             responses.add(pending);
         }
@@ -143,7 +116,7 @@ final class PendingResponses {
             pending.version = writer.getWrittenVersion();
         }
         if (pending.stage == Stage.AWAIT_BROKERS && appliedVersion.getAsLong() >= pending.version) {
-            pending.onBrokersApplied.run();
+            confirmedAdminVersion = Math.max(confirmedAdminVersion, pending.requestVersion);
             // A broker may have been left out because of a fencing record that has not committed yet.
             pending.stage = Stage.AWAIT_COMMIT;
             pending.version = writer.getWrittenVersion();

@@ -118,18 +118,6 @@ class DelayedAdminRequestTest {
         assertThat(getRetentionMs()).isEqualTo(1_000);
     }
 
-    @Test
-    void acceptsRequestThatOnlyAnotherKindOfChangeHasOvertaken() {
-        cluster.network.blockLink(TestCluster.CLIENT_ENDPOINT, CONTROLLER);
-        cluster.client.send(createReassignment(4, 3, 2), 10, callbackLoop, _ -> {});
-        cluster.scheduler.runForMs(20);
-        assertSucceeds(forwardRequest(createAlteration(2_000), createOrigin()));
-        cluster.network.unblockAllLinks();
-        cluster.scheduler.runForMs(5_000);
-
-        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(4, 3, 2);
-    }
-
     private RequestOrigin createOrigin() {
         return new RequestOrigin(broker.process.getMonotonicNanos(), 0, clientConnected::get);
     }

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdminTest {
     private static final byte SET = 0;
@@ -86,30 +85,6 @@ class AdminTest {
 
         assertThat(response.responses().find("events").errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
         assertThat(broker.adminRequests).hasSize(1);
-    }
-
-    @Test
-    void dropsARetransmittedRequestWhoseCloseFollowsOneRoundTripLater() {
-        deliverRequestBeforeClose(50);
-
-        assertThat(broker.adminRequests).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail("A retransmitted admin request takes effect if its close arrives over 100 ms later")
-    void dropsARetransmittedRequestWhoseCloseIsLostAgain() {
-        deliverRequestBeforeClose(400);
-
-        assertThat(broker.adminRequests).isEmpty();
-    }
-
-    private void deliverRequestBeforeClose(long closeDelayMs) {
-        broker.adminResponder = request -> request.createErrorResponse(ControllerError.POLICY_VIOLATION);
-        broker.scheduler.runForMs(30_000);
-        client.sendRequest(new DeleteTopicsRequestData().setTopicNames(List.of("events")), 4);
-        broker.scheduler.runForMs(closeDelayMs);
-        var _ = client.channel.close();
-        broker.scheduler.runForMs(1_000);
     }
 
     @Test

@@ -10,7 +10,6 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
@@ -221,20 +220,6 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         }
         R result = response == null ? request.createErrorResponse(ControllerError.TIMED_OUT) : (R) response;
         callbackLoop.scheduleMs(response == null ? timeoutMs : 1, () -> callback.accept(result));
-    }
-
-    @Override
-    public <R> void forward(
-            ControllerRequest<R> request,
-            RequestOrigin origin,
-            long timeoutMs,
-            EventLoop callbackLoop,
-            Consumer<R> callback) {
-        if (origin.isConnected().getAsBoolean()) {
-            send(request, timeoutMs, callbackLoop, callback);
-        } else {
-            callbackLoop.execute(() -> callback.accept(request.createErrorResponse(ControllerError.NOT_CONTROLLER)));
-        }
     }
 
     @Override

@@ -76,8 +76,7 @@ final class ControllerBatch<E, R> {
         });
         long timeoutMs = deadlineMs - context.getLoop().getClock().getMonotonicMs();
         if (timeoutMs > 0) {
-            context.runAfterPossibleClose(
-                    () -> controller.forward(request, origin, timeoutMs, context.getLoop(), callback));
+            controller.forward(request, origin, timeoutMs, context.getLoop(), callback);
         } else {
             callback.accept(request.createErrorResponse(ControllerError.TIMED_OUT));
         }

@@ -32,14 +32,6 @@ public interface RequestContext {
     /** For a change that the handler passes on to the controller. */
     RequestOrigin getOrigin();
 
-    /**
-     * Runs {@code step} once {@link RequestOrigin#isConnected} is reliable. After packet loss, TCP delivers the request of a
-     * client that has long gone one round trip before its close.
-     */
-    default void runAfterPossibleClose(Runnable step) {
-        step.run();
-    }
-
     /** Follows the latest ACLs, so a handler that needs consistent answers calls it once. */
     Permissions getPermissions();
 

@@ -10,16 +10,12 @@ import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.Shard;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The state and resources of one client connection that its requests share. Owned by a shard's event loop. */
 public final class ClientConnection {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-
-    /** Linux's minimum retransmission timeout. */
-    private static final long MIN_RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Channel channel;
     private final String listenerName;
@@ -33,9 +29,7 @@ public final class ClientConnection {
     private final HeldBatchMemory heldBatches;
 
     private Runnable closeListener = () -> {};
-    private boolean hasRead;
     private long lastReadNanos;
-    private long lastSilenceEndNanos;
     private volatile boolean hasProducedWithoutAcks;
     private volatile boolean hasReversingProducer;
     private boolean draining;
@@ -178,17 +172,7 @@ public final class ClientConnection {
     }
 
     void recordRead() {
-        long nowNanos = shard.getLoop().getClock().getMonotonicNanos();
-        if (!hasRead || nowNanos - lastReadNanos >= MIN_RETRANSMISSION_NANOS) {
-            lastSilenceEndNanos = nowNanos;
-        }
-        hasRead = true;
-        lastReadNanos = nowNanos;
-    }
-
-    /** Returns whether the last read followed a silence in which TCP may have been retransmitting its bytes. */
-    boolean mayHaveReadRetransmission() {
-        return lastReadNanos - lastSilenceEndNanos < 2 * MIN_RETRANSMISSION_NANOS;
+        lastReadNanos = shard.getLoop().getClock().getMonotonicNanos();
     }
 
     void markDraining() {

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * create, and it adds what Produce and Fetch need.
  */
 public final class InFlightRequest implements RequestContext {
-    /** Covers a delayed acknowledgment and a round trip within a region. */
-    private static final long CLOSE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     private final ClientConnection connection;
     private final RequestHeaderData header;
     private final ByteBuf frame;
@@ -34,7 +31,6 @@ public final class InFlightRequest implements RequestContext {
     private final Responder responder;
     private final boolean large;
     private final long readTimeNanos;
-    private final boolean mayBeRetransmitted;
 
     /** The thread that is running a step of {@link #runOnWorker}. */
     private volatile @Nullable Thread workerThread;
@@ -54,7 +50,6 @@ public final class InFlightRequest implements RequestContext {
         this.responder = responder;
         this.large = large;
         this.readTimeNanos = connection.getLastReadNanos();
-        this.mayBeRetransmitted = connection.mayHaveReadRetransmission();
     }
 
     public ClientConnection getConnection() {
@@ -120,17 +115,6 @@ public final class InFlightRequest implements RequestContext {
         long readDelayMs = connection.getActivity().getReadDelayMs(Math.floorDiv(readTimeNanos, 1_000_000));
         return new RequestOrigin(
                 readTimeNanos, TimeUnit.MILLISECONDS.toNanos(readDelayMs), connection.getChannel()::isOpen);
-    }
-
-    @Override
-    public void runAfterPossibleClose(Runnable step) {
-        if (mayBeRetransmitted) {
-            long delayNanos =
-                    readTimeNanos + CLOSE_WAIT_NANOS - getLoop().getClock().getMonotonicNanos();
-            getLoop().scheduleNanos(Math.max(delayNanos, 0), () -> runStep(step));
-        } else {
-            step.run();
-        }
     }
 
     @Override
