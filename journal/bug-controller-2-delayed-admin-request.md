@@ -21,4 +21,4 @@ the old request before it had read its own fencing. The new test found that.
 **Cost.** A request that a fenced broker reads gets the retriable `NOT_CONTROLLER`. An overtaken request waits one tick for its resend. A change without a difference costs a commit.
 A client that closes without waiting for the response no longer has its admin request applied.
 
-**Limit.** If the network delivers a client's request to a healthy broker long before the client's FIN, the broker cannot tell it from a new one.
+**Later finds.** A tester of this fix found [a variant](bug-retransmitted-admin-request.md), [a second one](bug-late-admin-request-passes-unanswered-change.md) and [a regression](bug-admin-traffic-starves-operator-commands.md). Their fix replaced the single bound with versions per resource.

@@ -13,4 +13,4 @@ shows any other value as the topic's own; deleting it restores the current defau
 **Tests.** `BrokerDefaultsTest`, and `AdminTest.describesADefaultThatThisBrokerDoesNotHaveAsASettingOfTheTopic`.
 
 **Cost.** Two optional fields in the metadata. One broker with a longer default, even a stopped one, lengthens the retention of all topics without an override. A controller of an earlier
-release drops the field, so a broker that was upgraded before the controllers counts from its next restart.
+release drops the field, which caused [a later bug](bug-upgrade-reverts-raised-retention.md).

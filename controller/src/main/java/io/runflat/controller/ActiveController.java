@@ -71,6 +71,7 @@ final class ActiveController {
     private final PendingResponses responses;
     private final DeferredRequests deferredRequests = new DeferredRequests();
     private final AdminQueue adminQueue;
+    private final ResourceVersions resourceVersions;
     private final PartitionControl partitions;
     private final BrokerControl brokers;
     private final BrokerRegistrations registrations;
@@ -99,6 +100,7 @@ final class ActiveController {
         this.writer = writer;
         this.state = writer.getState();
         this.adminQueue = new AdminQueue(loop, writer::getRecordCount);
+        this.resourceVersions = new ResourceVersions(state, writer.getCommittedVersion());
         this.partitions = new PartitionControl(writer, config.substitutes());
         this.brokers = new BrokerControl(
                 config.sessionTimeoutMs(),
@@ -196,10 +198,6 @@ final class ActiveController {
             responder.sendFailure(error);
             return;
         }
-        if (isSuperseded(body, knownVersion)) {
-            responder.sendFailure(ControllerError.NOT_CONTROLLER);
-            return;
-        }
         switch (body) {
             case RegisterBrokerRequest request -> serveRequest(request, this::registerBroker, responder);
             case AlterPartitionsRequest request -> serveRequest(request, proposals::alterPartitions, responder);
@@ -211,49 +209,40 @@ final class ActiveController {
                         () -> brokers.hasStartingBroker()
                                 || request.topics().stream()
                                         .anyMatch(topic -> tombstones.isReleaseExpected(topic.name())),
-                        () -> serveGrowthRequest(request, topics::createTopics, responder),
+                        () -> serveGrowthRequest(request, knownVersion, topics::createTopics, responder),
                         responder);
             case CreatePartitionsRequest request ->
                 deferredRequests.runOrDefer(
                         brokers::hasStartingBroker,
-                        () -> serveGrowthRequest(request, topics::createPartitions, responder),
+                        () -> serveGrowthRequest(request, knownVersion, topics::createPartitions, responder),
                         responder);
-            case DeleteTopicsRequest request -> serveAdminRequest(request, this::deleteTopics, responder);
-            case AlterTopicConfigsRequest request -> serveGrowthRequest(request, topicConfigs::alterConfigs, responder);
+            case DeleteTopicsRequest request -> serveAdminRequest(request, knownVersion, this::deleteTopics, responder);
+            case AlterTopicConfigsRequest request ->
+                serveGrowthRequest(request, knownVersion, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->
-                serveAdminRequest(request, brokerConfigs::alterConfigs, responder);
+                serveAdminRequest(request, knownVersion, brokerConfigs::alterConfigs, responder);
             case UnregisterBrokerRequest request ->
-                serveAdminRequest(request, registrations::unregisterBroker, responder);
-            case CreateAclsRequest request -> serveGrowthRequest(request, security::createAcls, responder);
-            case DeleteAclsRequest request -> serveAdminRequest(request, security::deleteAcls, responder);
-            case AlterCredentialsRequest request -> serveGrowthRequest(request, security::alterCredentials, responder);
-            case AlterQuotasRequest request -> serveGrowthRequest(request, security::alterQuotas, responder);
+                serveAdminRequest(request, knownVersion, registrations::unregisterBroker, responder);
+            case CreateAclsRequest request ->
+                serveGrowthRequest(request, knownVersion, security::createAcls, responder);
+            case DeleteAclsRequest request -> serveAdminRequest(request, knownVersion, security::deleteAcls, responder);
+            case AlterCredentialsRequest request ->
+                serveGrowthRequest(request, knownVersion, security::alterCredentials, responder);
+            case AlterQuotasRequest request ->
+                serveGrowthRequest(request, knownVersion, security::alterQuotas, responder);
             case AlterReassignmentsRequest request ->
-                serveGrowthRequest(request, reassignments::alterReassignments, responder);
+                serveGrowthRequest(request, knownVersion, reassignments::alterReassignments, responder);
             case ElectLeadersRequest request ->
                 serveAdminRequest(
-                        request, this::electLeaders, responder, () -> preferredElections.haveHandoversEnded(request));
+                        request,
+                        knownVersion,
+                        this::electLeaders,
+                        responder,
+                        () -> preferredElections.haveHandoversEnded(request));
         }
         if (writer.isBatchLarge()) {
             writer.flushBatch();
         }
-    }
-
-    /**
-     * Every broker applies an admin request, or is fenced, before it is answered. So a request whose sender knew neither
-     * was sent before that answer, and could overwrite it. A sender whose client still waits sends it again. The brokers'
-     * own requests carry epochs instead.
-     */
-    private boolean isSuperseded(ControllerRequest<?> body, long knownVersion) {
-        return switch (body) {
-            case RegisterBrokerRequest _,
-                    AlterPartitionsRequest _,
-                    ReportPositionsRequest _,
-                    AllocateProducerIdsRequest _,
-                    DescribeQuorumRequest _ -> false;
-            default ->
-                knownVersion < responses.getConfirmedAdminVersion() || knownVersion < brokers.getLastFencingVersion();
-        };
     }
 
     private <R, Q extends ControllerRequest<R>> void serveRequest(
@@ -264,21 +253,33 @@ final class ActiveController {
     }
 
     private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
-            Q request, Function<Q, R> handler, Responder responder) {
-        serveAdminRequest(request, handler, responder, () -> true);
+            Q request, long knownVersion, Function<Q, R> handler, Responder responder) {
+        serveAdminRequest(request, knownVersion, handler, responder, () -> true);
     }
 
-    /** The next request of an admin client may go to any broker, and must find the effect of this one there. */
+    /**
+     * A request whose sender knew neither a later change of its resources nor a later fencing may be one that its client has
+     * abandoned. A sender whose client still waits sends it again. The response waits for the brokers, because the client's
+     * next request may go to any of them.
+     */
     private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
-            Q request, Function<Q, R> handler, Responder responder, BooleanSupplier condition) {
+            Q request, long knownVersion, Function<Q, R> handler, Responder responder, BooleanSupplier condition) {
         adminQueue.submitRequest(
                 () -> {
                     if (responses.isFullForAdminRequests()) {
                         responder.sendFailure(ControllerError.THROTTLING_QUOTA_EXCEEDED);
                         return;
                     }
+                    ResourceVersions.Access access = resourceVersions.createAccess(request);
+                    if (knownVersion < access.getRequiredVersion() || knownVersion < brokers.getLastFencingVersion()) {
+                        responder.sendFailure(ControllerError.NOT_CONTROLLER);
+                        return;
+                    }
                     long recordCount = writer.getRecordCount();
                     byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
+                    if (writer.getWrittenVersion() > writer.getAppendedVersion()) {
+                        access.recordChanges(writer.getWrittenVersion());
+                    }
                     responses.sendAfterBrokersApply(responder, body, writer.getRecordCount() > recordCount, condition);
                     if (writer.isBatchLarge()) {
                         writer.flushBatch();
@@ -289,9 +290,12 @@ final class ActiveController {
 
     /** For an admin request that can add metadata or replicas. */
     private <R, Q extends ControllerRequest<R>> void serveGrowthRequest(
-            Q request, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
+            Q request, long knownVersion, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
         serveAdminRequest(
-                request, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
+                request,
+                knownVersion,
+                _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())),
+                responder);
     }
 
     /** A raised retention default is in the registration's entry, so the broker never deletes by the previous one. */

@@ -25,7 +25,6 @@ final class PendingResponses {
         private final boolean wroteRecords;
         private final BooleanSupplier condition;
         private Stage stage;
-        private long requestVersion;
         private long version;
         private long ageMs;
 
@@ -41,18 +40,11 @@ final class PendingResponses {
     private final MetadataWriter writer;
     private final LongSupplier lowestAppliedVersion;
     private final List<Pending> responses = new ArrayList<>();
-    private long confirmedAdminVersion;
 
     /** {@code lowestAppliedVersion} is the minimum over the unfenced brokers. */
     PendingResponses(MetadataWriter writer, LongSupplier lowestAppliedVersion) {
         this.writer = writer;
         this.lowestAppliedVersion = lowestAppliedVersion;
-        this.confirmedAdminVersion = writer.getCommittedVersion();
-    }
-
-    /** The metadata version of the last admin request whose result a client may have received, in this term or earlier. */
-    long getConfirmedAdminVersion() {
-        return confirmedAdminVersion;
     }
 
     boolean isFull() {
@@ -74,8 +66,7 @@ final class PendingResponses {
     }
 
     private void addResponse(Pending pending) {
-        pending.requestVersion = writer.getWrittenVersion();
-        pending.version = pending.requestVersion;
+        pending.version = writer.getWrittenVersion();
         if (!advanceResponse(pending, lowestAppliedVersion)) {
             responses.add(pending);
         }
@@ -116,7 +107,6 @@ final class PendingResponses {
             pending.version = writer.getWrittenVersion();
         }
         if (pending.stage == Stage.AWAIT_BROKERS && appliedVersion.getAsLong() >= pending.version) {
-            confirmedAdminVersion = Math.max(confirmedAdminVersion, pending.requestVersion);
             // A broker may have been left out because of a fencing record that has not committed yet.
             pending.stage = Stage.AWAIT_COMMIT;
             pending.version = writer.getWrittenVersion();

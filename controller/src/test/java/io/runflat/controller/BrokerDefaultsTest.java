@@ -3,10 +3,14 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.TopicId;
+import io.runflat.controller.log.CommittedMetadata;
+import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
@@ -75,6 +79,37 @@ class BrokerDefaultsTest {
         restartBroker(1, Map.of("later.setting", "1", "retention.bytes", "later-value", "retention.ms", "9000"));
 
         assertThat(getConfig(topicId).retentionMs()).isEqualTo(9_000);
+    }
+
+    @Test
+    void lowersNothingWhileABrokersDefaultsAreUnknown() {
+        restartBroker(1, Map.of("retention.ms", "-1"));
+        restartBroker(1, null);
+        cluster.send(TopicControlTest.createAlteration(topicId, new Change("segment.ms", Operation.SET, "9000")));
+
+        assertThat(getConfig(topicId).retentionMs()).isEqualTo(-1);
+    }
+
+    @Test
+    void reportsDefaultsAgainThatAControllerOfAnEarlierReleaseHasDropped() {
+        restartBroker(1, Map.of("retention.ms", "-1"));
+        cluster.scheduler.runForMs(1_000);
+        CommittedMetadata metadata = new CommittedMetadata();
+        for (TestLog.Entry entry : cluster.log.committed) {
+            metadata.applyEntry(new MetadataLog.Position(entry.term(), metadata.getVersion()), entry.bytes());
+        }
+        MetadataRecord.Broker registration = metadata.getState().getRegistration(1);
+        cluster.log.appendInCurrentTerm(CommittedMetadata.encodeEntry(
+                ClusterVersion.LATEST,
+                metadata.getPosition().term(),
+                metadata.getVersion() + 1,
+                List.of(new MetadataRecord.Broker(registration.info(), registration.incarnationId(), List.of()))));
+        cluster.log.setCommitsStalled(false);
+        cluster.electController(TestCluster.SECOND_CONTROLLER);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(getConfig(topicId).retentionMs()).isEqualTo(-1);
+        assertThat(getConfig(createTopic("later", Map.of())).retentionMs()).isEqualTo(-1);
     }
 
     private void restartBroker(int brokerId, Map<String, String> defaults) {

@@ -5,18 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's change is delayed in or behind broker 1, while a later one succeeds through another connection. */
 class DelayedAdminRequestTest {
@@ -63,7 +68,7 @@ class DelayedAdminRequestTest {
         long nowNanos = broker.process.getMonotonicNanos();
 
         assertRefused(forwardRequest(
-                createAlteration(1_000), new RequestOrigin(nowNanos, nowNanos - suspensionNanos, () -> true)));
+                createAlteration(1_000), new RequestOrigin(nowNanos, nowNanos - suspensionNanos, 0, 0, () -> true)));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
@@ -118,8 +123,112 @@ class DelayedAdminRequestTest {
         assertThat(getRetentionMs()).isEqualTo(1_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {10, 400})
+    void dropsRetransmittedRequestWhoseCloseFollowsLater(long closeDelayMs) {
+        Supplier<RequestOrigin> origin = startSilence();
+        setRetention(2_000);
+
+        assertRefused(retransmitRequest(createAlteration(1_000), origin, closeDelayMs));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "retransmitted-admin-request", withExceptions = AssertionError.class)
+    void dropsRetransmittedRequestWhoseCloseIsLostForASecond() {
+        Supplier<RequestOrigin> origin = startSilence();
+        setRetention(2_000);
+
+        assertRefused(retransmitRequest(createAlteration(1_000), origin, 1_000));
+    }
+
+    @Test
+    void dropsRetransmittedDeletionOfARecreatedTopic() {
+        Supplier<RequestOrigin> origin = startSilence();
+        assertSucceeds(cluster.sendAsync(new DeleteTopicsRequest(List.of(partitionId.topicId()))));
+        TopicId successorId = cluster.createPartition("topic", 2, 3, 4).topicId();
+
+        assertRefused(retransmitRequest(new DeleteTopicsRequest(List.of(successorId)), origin, 10));
+        assertThat(cluster.getImage().topics()).containsKey(successorId);
+    }
+
+    @Test
+    void acceptsRequestOfASilentConnectionThatStaysOpen() {
+        Supplier<RequestOrigin> origin = startSilence();
+        setRetention(2_000);
+
+        assertSucceeds(forwardRequest(createAlteration(1_000), origin.get()));
+        assertThat(getRetentionMs()).isEqualTo(1_000);
+    }
+
+    @Test
+    void doesNotDelayRequestOfASilentConnectionWithoutAConflict() {
+        Supplier<RequestOrigin> origin = startSilence();
+        setRetention(2_000);
+
+        assertSucceeds(retransmitRequest(createReassignment(4, 3, 2), origin, 10));
+    }
+
+    @Test
+    void acceptsRequestThatOnlyAChangeOfAnotherResourceHasOvertaken() {
+        cluster.network.blockLink(TestCluster.CLIENT_ENDPOINT, CONTROLLER);
+        cluster.client.send(createReassignment(4, 3, 2), 10, callbackLoop, _ -> {});
+        cluster.scheduler.runForMs(20);
+        assertSucceeds(forwardRequest(createAlteration(2_000), createOrigin()));
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(5_000);
+
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(4, 3, 2);
+    }
+
+    /** The later change is not answered yet, because it waits for broker 1. */
+    @Test
+    void refusesRequestThatPassesADecidedChange() {
+        cluster.network.blockLink(broker.endpoint, CONTROLLER);
+        var delayed = forwardRequest(createAlteration(1_000), createOrigin());
+        cluster.scheduler.runForMs(300);
+        clientConnected.set(false);
+        var later = cluster.sendAsync(createAlteration(2_000));
+        cluster.scheduler.runForMs(300);
+        assertThat(later).isNotDone();
+        cluster.network.unblockAllLinks();
+
+        assertSucceeds(later);
+        assertRefused(delayed);
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
+    void servesConcurrentChangesOfOneResource() {
+        List<CompletableFuture<Outcome.Response>> responses = LongStream.rangeClosed(1, 20)
+                .mapToObj(index -> forwardRequest(createAlteration(1_000 * index), createOrigin()))
+                .toList();
+
+        responses.forEach(this::assertSucceeds);
+    }
+
     private RequestOrigin createOrigin() {
-        return new RequestOrigin(broker.process.getMonotonicNanos(), 0, clientConnected::get);
+        return new RequestOrigin(broker.process.getMonotonicNanos(), 0, 0, 0, clientConnected::get);
+    }
+
+    /** Returns a supplier for a request that is read at its call, on a connection that is silent from now on. */
+    private Supplier<RequestOrigin> startSilence() {
+        long startNanos = broker.process.getMonotonicNanos();
+        long startVersion = broker.lifecycle.getImage().version();
+        cluster.scheduler.runForMs(30_000);
+        return () -> {
+            long nowNanos = broker.process.getMonotonicNanos();
+            return new RequestOrigin(nowNanos, 0, nowNanos - startNanos, startVersion, clientConnected::get);
+        };
+    }
+
+    /** Delivers a request of the silent connection, and its close {@code closeDelayMs} later. */
+    private CompletableFuture<Outcome.Response> retransmitRequest(
+            ControllerRequest<Outcome.Response> request, Supplier<RequestOrigin> origin, long closeDelayMs) {
+        CompletableFuture<Outcome.Response> response = forwardRequest(request, origin.get());
+        cluster.scheduler.runForMs(closeDelayMs);
+        clientConnected.set(false);
+        return response;
     }
 
     private <R> CompletableFuture<R> forwardRequest(ControllerRequest<R> request, RequestOrigin origin) {

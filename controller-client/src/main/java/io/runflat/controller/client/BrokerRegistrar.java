@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class BrokerRegistrar {
     private static final long REQUEST_TIMEOUT_MS = 5_000;
     private static final long RETRY_DELAY_MS = 50;
+    private static final long REPEAT_INTERVAL_MS = 1_000;
 
     /** A refusal means that the predecessor still sends heartbeats. The retries let it finish a shutdown. */
     private static final int MAX_DUPLICATE_REFUSALS = 300;
@@ -36,6 +37,7 @@ final class BrokerRegistrar {
     private final Consumer<String> onFatalError;
     private long incarnationId;
     private int duplicateRefusalCount;
+    private boolean isRepeating;
     private boolean closed;
 
     BrokerRegistrar(
@@ -74,10 +76,39 @@ final class BrokerRegistrar {
             return;
         }
         BrokerInfo previous = metadata.getState().findBroker(identity.brokerId());
-        RegisterBrokerRequest request = new RegisterBrokerRequest(
+        channel.send(
+                createRequest(previous == null ? NO_EPOCH : previous.epoch()),
+                REQUEST_TIMEOUT_MS,
+                loop,
+                this::handleResponse);
+    }
+
+    /**
+     * A controller of an earlier release drops the heap size and the topic defaults whenever it writes the registration.
+     * Repeating it restores them. If this incarnation has ended meanwhile, its own epoch makes the request stale.
+     */
+    void repeatIncompleteRegistration() {
+        MetadataRecord.Broker registration = metadata.getState().findRegistration(identity.brokerId());
+        if (!closed
+                && !isRepeating
+                && registration != null
+                && registration.incarnationId() == incarnationId
+                && registration.topicDefaults() == null
+                && identity.topicDefaults() != null) {
+            isRepeating = true;
+            channel.send(
+                    createRequest(registration.info().epoch()),
+                    REQUEST_TIMEOUT_MS,
+                    loop,
+                    _ -> loop.scheduleMs(REPEAT_INTERVAL_MS, () -> isRepeating = false));
+        }
+    }
+
+    private RegisterBrokerRequest createRequest(long previousBrokerEpoch) {
+        return new RegisterBrokerRequest(
                 identity.brokerId(),
                 incarnationId,
-                previous == null ? NO_EPOCH : previous.epoch(),
+                previousBrokerEpoch,
                 identity.rack(),
                 identity.listeners(),
                 identity.internalEndpoint(),
@@ -85,7 +116,6 @@ final class BrokerRegistrar {
                 listDirectories(),
                 identity.heapBytes(),
                 identity.topicDefaults());
-        channel.send(request, REQUEST_TIMEOUT_MS, loop, this::handleResponse);
     }
 
     /**

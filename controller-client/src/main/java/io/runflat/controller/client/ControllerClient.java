@@ -180,8 +180,15 @@ public final class ControllerClient implements ControllerChannel {
         } else if (selection != null && link != null && link.isWritable()) {
             call.inFlight = true;
             sendMessage(new ClientMessage.Request(
-                    call.correlationId, selection.formationId(), member.getKnownVersion(), call.request));
+                    call.correlationId, selection.formationId(), getSenderVersion(origin), call.request));
         }
+    }
+
+    /** Returns the latest metadata version at which the request's client is known to have waited for the response. */
+    private long getSenderVersion(@Nullable RequestOrigin origin) {
+        return origin != null && loop.getClock().getMonotonicNanos() - origin.getCloseDeadlineNanos() < 0
+                ? origin.silenceStartVersion()
+                : member.getKnownVersion();
     }
 
     private void sendMessage(ClientMessage message) {

@@ -1,12 +1,32 @@
 package io.runflat.controller.client;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * The Kafka request that a broker passes on to the controller.
+ * The Kafka request that a broker passes on to the controller. The client sent it at an unknown time during the silence
+ * between the connection's previous response and the read.
  *
- * @param readTimeNanos the monotonic time at which the broker read the request. The client may have sent it long before.
+ * @param readTimeNanos the monotonic time at which the broker read the request
  * @param readDelayNanos for how long the broker had not read the socket before, because earlier requests were waiting
+ * @param silenceNanos the length of the silence
+ * @param silenceStartVersion the broker's metadata version at the start of the silence
  * @param isConnected whether the client may still wait for the response. Thread-safe.
  */
-public record RequestOrigin(long readTimeNanos, long readDelayNanos, BooleanSupplier isConnected) {}
+public record RequestOrigin(
+        long readTimeNanos,
+        long readDelayNanos,
+        long silenceNanos,
+        long silenceStartVersion,
+        BooleanSupplier isConnected) {
+    /** Covers a round trip and one retransmission of the close. */
+    private static final long MAX_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /**
+     * Returns the time from which {@link #isConnected} is reliable. After packet loss, TCP delivers the request of a client
+     * that has long gone one round trip before its close. A short silence leaves no time for that.
+     */
+    public long getCloseDeadlineNanos() {
+        return readTimeNanos + Math.min(silenceNanos, MAX_CLOSE_DELAY_NANOS);
+    }
+}

@@ -3,6 +3,7 @@ package io.runflat.controller.admin;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicSetting;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * The topic defaults of the registered brokers. A topic keeps the defaults of its creation, except that it retains its
  * records for at least as long as any of these brokers says.
  *
- * @param settingsOfBrokers the distinct values of {@code TopicDefaults.settings}, without brokers of earlier releases
+ * @param settingsOfBrokers the distinct values of {@code TopicDefaults.settings}, of the brokers that report them
+ * @param isComplete false if a broker is of an earlier release, or a controller of one has rewritten its registration
  */
-record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, int clusterVersion) {
+record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, boolean isComplete, int clusterVersion) {
     private static final List<TopicSetting> RETENTION_SETTINGS = List.of(
             TopicSetting.RETENTION_MS,
             TopicSetting.RETENTION_BYTES,
@@ -30,13 +32,17 @@ record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, int clusterVer
             Comparator.comparing(Long::valueOf, Long::compareUnsigned);
 
     static BrokerDefaults collectDefaults(MetadataState state) {
+        List<@Nullable Map<String, String>> reported = new ArrayList<>();
+        state.getBrokers()
+                .forEach(broker ->
+                        reported.add(state.getRegistration(broker.id()).topicDefaults()));
         return new BrokerDefaults(
-                state.getBrokers().stream()
-                        .map(broker -> state.getRegistration(broker.id()).topicDefaults())
+                reported.stream()
                         .filter(Objects::nonNull)
                         .distinct()
                         .map(BrokerDefaults::selectValidSettings)
                         .collect(Collectors.toSet()),
+                !reported.contains(null),
                 state.getClusterVersion());
     }
 
@@ -53,11 +59,18 @@ record BrokerDefaults(Set<Map<String, String>> settingsOfBrokers, int clusterVer
         return valid;
     }
 
-    /** Returns {@code config} with its creation defaults, each raised to the longest retention of any broker. */
-    TopicConfig raiseRetention(TopicConfig config) {
+    /**
+     * Returns {@code config} with its creation defaults, each raised to the longest retention of any broker. A broker whose
+     * defaults are unknown may be the source of {@code defaultsInEffect}, so those are then kept.
+     */
+    TopicConfig raiseRetention(TopicConfig config, Map<String, String> defaultsInEffect) {
         Map<String, String> raised = new TreeMap<>(config.getCreationDefaults());
+        List<Map<String, String>> sources = new ArrayList<>(settingsOfBrokers);
+        if (!isComplete) {
+            sources.add(defaultsInEffect);
+        }
         for (TopicSetting setting : RETENTION_SETTINGS) {
-            for (Map<String, String> settings : settingsOfBrokers) {
+            for (Map<String, String> settings : sources) {
                 String value = setting.getValueOrDefault(settings);
                 if (setting.isSupported(value, clusterVersion)
                         && RETENTION_ORDER.compare(value, setting.getValueOrDefault(raised)) > 0) {

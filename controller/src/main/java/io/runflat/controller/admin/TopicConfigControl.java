@@ -52,7 +52,8 @@ public final class TopicConfigControl {
         }
         appliedDefaults = defaults;
         for (TopicState topic : writer.getState().getTopics()) {
-            TopicConfig config = defaults.raiseRetention(topic.getConfig());
+            TopicConfig config =
+                    defaults.raiseRetention(topic.getConfig(), topic.getConfig().brokerDefaults());
             if (!config.equals(topic.getConfig())) {
                 writeConfig(topic, config);
             }
@@ -76,7 +77,7 @@ public final class TopicConfigControl {
                     TopicValidation.checkClusterVersion(writer.getState(), name, value);
                 }
             });
-            TopicConfig config = defaults.raiseRetention(requested);
+            TopicConfig config = defaults.raiseRetention(requested, current.brokerDefaults());
             if (config.retentionMs() != current.retentionMs() || config.retentionBytes() != current.retentionBytes()) {
                 TopicValidation.checkNotInternal(topic, "change the retention of");
             }

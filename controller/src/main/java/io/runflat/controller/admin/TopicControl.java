@@ -96,7 +96,8 @@ public final class TopicControl {
         for (Map<String, String> values : List.of(requested.overrides(), requested.brokerDefaults())) {
             values.forEach((name, value) -> TopicValidation.checkClusterVersion(state, name, value));
         }
-        TopicConfig config = BrokerDefaults.collectDefaults(state).raiseRetention(requested);
+        TopicConfig config =
+                BrokerDefaults.collectDefaults(state).raiseRetention(requested, requested.brokerDefaults());
         Layout layout = resolveLayout(topic, request.defaults());
         List<List<Integer>> assignments = placePartitions(
                 layout, List.of(), ClusterCapacity.estimateTopic(topic.name(), config), placer, capacity);

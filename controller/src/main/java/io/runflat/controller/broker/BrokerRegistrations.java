@@ -50,6 +50,14 @@ public final class BrokerRegistrations {
                 ? RegisterBrokerRequest.NO_EPOCH
                 : previous.info().epoch();
         if (previous != null && previous.incarnationId() == request.incarnationId()) {
+            if (previous.topicDefaults() == null && request.topicDefaults() != null) {
+                writer.writeRecord(new MetadataRecord.Broker(
+                        previous.info(),
+                        previous.incarnationId(),
+                        previous.retiredDirectories(),
+                        request.heapBytes(),
+                        request.topicDefaults()));
+            }
             return new Response(ControllerError.NONE, previousEpoch, List.of());
         }
         if (request.previousBrokerEpoch() != previousEpoch) {

@@ -30,6 +30,13 @@ public final class ClientConnection {
 
     private Runnable closeListener = () -> {};
     private long lastReadNanos;
+    private long lastResponseNanos;
+    private long lastResponseVersion;
+
+    // The values of the two fields above at the last read.
+    private long silenceStartNanos;
+    private long silenceStartVersion;
+
     private volatile boolean hasProducedWithoutAcks;
     private volatile boolean hasReversingProducer;
     private boolean draining;
@@ -52,6 +59,7 @@ public final class ClientConnection {
         this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
         channel.closeFuture().addListener(_ -> activity.markClosed());
         this.heldBatches = new HeldBatchMemory(channel.alloc(), limits.memory());
+        recordResponse();
     }
 
     public HeldBatchMemory getHeldBatches() {
@@ -173,6 +181,22 @@ public final class ClientConnection {
 
     void recordRead() {
         lastReadNanos = shard.getLoop().getClock().getMonotonicNanos();
+        silenceStartNanos = lastResponseNanos;
+        silenceStartVersion = lastResponseVersion;
+    }
+
+    void recordResponse() {
+        lastResponseNanos = shard.getLoop().getClock().getMonotonicNanos();
+        lastResponseVersion = shard.getImage().version();
+    }
+
+    /** Returns the time from the previous response, or the accept, to the last read. */
+    long getSilenceNanos() {
+        return lastReadNanos - silenceStartNanos;
+    }
+
+    long getSilenceStartVersion() {
+        return silenceStartVersion;
     }
 
     void markDraining() {

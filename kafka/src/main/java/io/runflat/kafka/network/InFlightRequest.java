@@ -31,6 +31,8 @@ public final class InFlightRequest implements RequestContext {
     private final Responder responder;
     private final boolean large;
     private final long readTimeNanos;
+    private final long silenceNanos;
+    private final long silenceStartVersion;
 
     /** The thread that is running a step of {@link #runOnWorker}. */
     private volatile @Nullable Thread workerThread;
@@ -50,6 +52,8 @@ public final class InFlightRequest implements RequestContext {
         this.responder = responder;
         this.large = large;
         this.readTimeNanos = connection.getLastReadNanos();
+        this.silenceNanos = connection.getSilenceNanos();
+        this.silenceStartVersion = connection.getSilenceStartVersion();
     }
 
     public ClientConnection getConnection() {
@@ -114,7 +118,11 @@ public final class InFlightRequest implements RequestContext {
     public RequestOrigin getOrigin() {
         long readDelayMs = connection.getActivity().getReadDelayMs(Math.floorDiv(readTimeNanos, 1_000_000));
         return new RequestOrigin(
-                readTimeNanos, TimeUnit.MILLISECONDS.toNanos(readDelayMs), connection.getChannel()::isOpen);
+                readTimeNanos,
+                TimeUnit.MILLISECONDS.toNanos(readDelayMs),
+                silenceNanos,
+                silenceStartVersion,
+                connection.getChannel()::isOpen);
     }
 
     @Override

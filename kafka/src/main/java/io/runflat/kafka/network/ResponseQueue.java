@@ -217,6 +217,7 @@ final class ResponseQueue {
             lastProgressMs = loop.getClock().getMonotonicMs();
         }
         addUnreadResponses(pool, 1);
+        connection.recordResponse();
         for (int i = 0; i < segments.size() - 1; i++) {
             writer.writeSegment(segments.get(i), null);
         }

@@ -140,9 +140,11 @@ public final class LogRangeApis implements ApiFamily {
                         (leader, call) -> advanceLogStart(leader, call, partition.offset(), origin, timeoutMs, result));
             }
         }
-        // A close that arrived together with the request, as after a pause of this process, is handled before this
-        // task.
-        context.getLoop().execute(() -> calls.startCalls(timeoutMs));
+        // Even without a delay, a close that arrived together with the request is handled before this task.
+        long closeDelayNanos =
+                origin.getCloseDeadlineNanos() - context.getLoop().getClock().getMonotonicNanos();
+        long delayNanos = Math.clamp(closeDelayNanos, 0, TimeUnit.MILLISECONDS.toNanos(timeoutMs) / 2);
+        context.getLoop().scheduleNanos(delayNanos, () -> calls.startCalls(timeoutMs));
     }
 
     private static void advanceLogStart(

@@ -93,7 +93,7 @@ final class WireClient {
 
         @Override
         public RequestOrigin getOrigin() {
-            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), 0, () -> connected);
+            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), 0, 0, 0, () -> connected);
         }
 
         @Override

@@ -1,0 +1,137 @@
+package io.runflat.controller;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.TopicId;
+import io.runflat.controller.protocol.AllocateProducerIdsRequest;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
+import io.runflat.controller.protocol.AlterCredentialsRequest;
+import io.runflat.controller.protocol.AlterPartitionsRequest;
+import io.runflat.controller.protocol.AlterQuotasRequest;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.CreateAclsRequest;
+import io.runflat.controller.protocol.CreatePartitionsRequest;
+import io.runflat.controller.protocol.CreateTopicsRequest;
+import io.runflat.controller.protocol.DeleteAclsRequest;
+import io.runflat.controller.protocol.DeleteTopicsRequest;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.RegisterBrokerRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.controller.protocol.UnregisterBrokerRequest;
+import io.runflat.metadata.MetadataState;
+import io.runflat.metadata.TopicState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The metadata version at which an admin request last changed each resource. Resources share the slots of a fixed table,
+ * and all start at the first version of the term. Either makes a version too high, which costs only a resend.
+ */
+final class ResourceVersions {
+    private static final int SLOT_COUNT = 1 << 16;
+    private static final String ACL_CREATIONS = "acl-creations";
+    private static final String ACL_DELETIONS = "acl-deletions";
+
+    private final MetadataState state;
+    private final long[] versions = new long[SLOT_COUNT];
+
+    ResourceVersions(MetadataState state, long initialVersion) {
+        this.state = state;
+        Arrays.fill(versions, initialVersion);
+    }
+
+    /** Call before {@code request} is applied, while the topics that it deletes have names. */
+    Access createAccess(ControllerRequest<?> request) {
+        Access access = new Access();
+        switch (request) {
+            case CreateTopicsRequest creation ->
+                creation.topics().forEach(topic -> access.addChange(getNameKey(topic.name())));
+            case DeleteTopicsRequest deletion -> deletion.topicIds().forEach(id -> visitNameKey(id, access::addChange));
+            case CreatePartitionsRequest growth ->
+                growth.topics().forEach(topic -> visitNameKey(topic.topicId(), access::addDependency));
+            case AlterTopicConfigsRequest alteration ->
+                alteration.topics().forEach(topic -> {
+                    visitNameKey(topic.topicId(), access::addDependency);
+                    access.addChange("settings/" + topic.topicId());
+                });
+            case AlterReassignmentsRequest alteration ->
+                alteration.reassignments().forEach(reassignment -> {
+                    PartitionId id = reassignment.partitionId();
+                    visitNameKey(id.topicId(), access::addDependency);
+                    access.addChange("replicas/" + id);
+                });
+            case ElectLeadersRequest election ->
+                election.targets()
+                        .forEach(target -> visitNameKey(target.partitionId().topicId(), access::addDependency));
+            case AlterBrokerConfigsRequest alteration ->
+                alteration.brokers().forEach(broker -> access.addChange("broker/" + broker.brokerId()));
+            case AlterCredentialsRequest alteration ->
+                alteration.changesByUser().stream()
+                        .flatMap(List::stream)
+                        .forEach(change ->
+                                access.addChange("user/" + change.key().user()));
+            case AlterQuotasRequest alteration ->
+                alteration.changesByEntity().stream()
+                        .flatMap(List::stream)
+                        .forEach(change -> access.addChange("quota/" + change.key()));
+            // A filter can match any ACL. Creations commute with each other, and so do deletions.
+            case CreateAclsRequest _ -> access.addCommutingChange(ACL_CREATIONS, ACL_DELETIONS);
+            case DeleteAclsRequest _ -> access.addCommutingChange(ACL_DELETIONS, ACL_CREATIONS);
+            // These carry epochs, or change nothing.
+            case UnregisterBrokerRequest _,
+                    RegisterBrokerRequest _,
+                    AlterPartitionsRequest _,
+                    ReportPositionsRequest _,
+                    AllocateProducerIdsRequest _,
+                    DescribeQuorumRequest _ -> {}
+        }
+        return access;
+    }
+
+    private void visitNameKey(TopicId topicId, Consumer<String> visitor) {
+        TopicState topic = state.findTopic(topicId);
+        if (topic != null) {
+            visitor.accept(getNameKey(topic.getName()));
+        }
+    }
+
+    private static String getNameKey(String topicName) {
+        return "name/" + topicName;
+    }
+
+    private static int getSlot(String key) {
+        return Math.floorMod(key.hashCode(), SLOT_COUNT);
+    }
+
+    /** The resources that one request depends on and changes. */
+    final class Access {
+        private final List<Integer> changedSlots = new ArrayList<>();
+        private long requiredVersion;
+
+        /** Returns the version that the sender must have known, so that the request overwrites no later decision. */
+        long getRequiredVersion() {
+            return requiredVersion;
+        }
+
+        void recordChanges(long version) {
+            changedSlots.forEach(slot -> versions[slot] = version);
+        }
+
+        private void addDependency(String key) {
+            requiredVersion = Math.max(requiredVersion, versions[getSlot(key)]);
+        }
+
+        private void addChange(String key) {
+            addCommutingChange(key, key);
+        }
+
+        private void addCommutingChange(String key, String conflictingKey) {
+            addDependency(conflictingKey);
+            changedSlots.add(getSlot(key));
+        }
+    }
+}
