@@ -111,6 +111,7 @@ public final class Follower {
                     + epoch + " after " + log.getEndPosition());
         }
         replica.recordLeaderHighWatermark(highWatermark);
+        replica.recordCommonPrefix(Long.MAX_VALUE);
         boolean hasMarker = epoch > log.getEndEpoch();
         if (hasMarker) {
             log.appendMarker(epoch);
@@ -157,7 +158,10 @@ public final class Follower {
     }
 
     void onSnapshot(LogSnapshot snapshot) {
-        if (hasMissedForcedElection() && snapshot.start().offset() < log.getEndOffset()) {
+        if (replica.hasMissedForcedElection() && snapshot.start().offset() < log.getEndOffset()) {
+            // The leader has deleted the point of divergence. As in a reset, the offsets below its log count as
+            // deleted.
+            replica.recordCommonPrefix(snapshot.start().offset());
             unsubscribe();
             quarantineRecords(null);
         } else if (snapshot.start().offset() < log.getCommittedOffset()) {
@@ -176,6 +180,7 @@ public final class Follower {
     void onSkip(LogSnapshot snapshot, long absentBytes, long startOffset) {
         CodeProbes.recordHit("replication.tail_join");
         LOG.debug("Replica {} skips from {} to {}", replica, log.getEndPosition(), snapshot.start());
+        replica.recordCommonPrefix(Long.MAX_VALUE);
         log.skipTo(snapshot, absentBytes, startOffset);
         replica.notifyListeners();
         onAbsentRange.run();
@@ -188,7 +193,8 @@ public final class Follower {
         if (target != null && target.epoch() == leaderEpochEnd.epoch() && target.offset() > leaderEpochEnd.offset()) {
             target = leaderEpochEnd;
         }
-        if (hasMissedForcedElection()) {
+        if (replica.hasMissedForcedElection()) {
+            replica.recordCommonPrefix(target == null ? 0 : target.offset());
             quarantineRecords(findRollbackPosition(target));
             return;
         }
@@ -231,10 +237,6 @@ public final class Follower {
         CodeProbes.recordHit("replication.log_reset");
         log.resetTo(snapshot);
         replica.notifyListeners();
-    }
-
-    private boolean hasMissedForcedElection() {
-        return replica.getInfo().forcedElectionEpoch() > log.getEndEpoch();
     }
 
     /**
@@ -324,7 +326,7 @@ public final class Follower {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
-        if (leader != null && (intake.isInIsr() || intake.canMakeProgress())) {
+        if (leader != null && (intake.isInIsr() || intake.canMakeProgress() || intake.needsLogComparison())) {
             intake.clearRefusal();
             stream = receivers.subscribe(leader, kind, this, replica);
         } else {

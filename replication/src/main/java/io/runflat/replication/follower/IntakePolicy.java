@@ -80,6 +80,12 @@ final class IntakePolicy {
                         || (isBlockingCommit() && refusedBatchBytes == 0));
     }
 
+    /** A full follower polls the log start, and must subscribe once after a forced election to learn how far that applies. */
+    boolean needsLogComparison() {
+        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                && replica.findCommonPrefixEnd().isEmpty();
+    }
+
     /**
      * Replication can saturate a slow link, and then the broker's heartbeats and its last responses to clients are lost. So
      * a broker that is demoted for its network takes no data while other replicas fill every slot of the ISR.

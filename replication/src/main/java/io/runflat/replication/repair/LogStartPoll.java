@@ -52,12 +52,12 @@ final class LogStartPoll {
                 new RangeRequest(replica.getId(), 0, 0, RangeRequest.NO_ANCHOR, RangeRequest.Purpose.READER);
         peers.sendRequest(leader, request, response -> {
             PartitionLog log = replica.getLog();
-            long startOffset = Math.min(response.startOffset(), log.getCommittedOffset());
+            long startOffset = Math.min(
+                    response.startOffset(), Math.min(log.getCommittedOffset(), peers.findCommonPrefixEnd(leader.id())));
             // Without a lease, the image may lack a forced election.
             if (!stopped
                     && startOffset > log.getStartOffset()
-                    && replica.getShard().hasLease()
-                    && peers.hasSameHistory(leader.id())) {
+                    && replica.getShard().hasLease()) {
                 CodeProbes.recordHit("replication.log_start_polled");
                 log.advanceStartOffset(startOffset, () -> {});
             }

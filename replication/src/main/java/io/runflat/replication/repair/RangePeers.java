@@ -58,15 +58,19 @@ final class RangePeers {
     }
 
     /**
-     * Returns whether the peer's log start refers to the records of this log. A forced election reuses offsets, so after one
-     * both logs must have followed its leader.
+     * Returns the offset up to which the peer's log start refers to the records of this log. A forced election reuses offsets,
+     * so after one the peer must have followed its leader.
      */
-    boolean hasSameHistory(int peerId) {
+    long findCommonPrefixEnd(int peerId) {
         PartitionInfo info = replica.getInfo();
-        return info.forcedElectionEpoch() < 0
-                || (info.isr().contains(peerId)
-                        && isAdmitted(peerId)
-                        && replica.getLog().getEndEpoch() >= info.forcedElectionEpoch());
+        return info.forcedElectionEpoch() < 0 || (info.isr().contains(peerId) && isAdmitted(peerId))
+                ? replica.findCommonPrefixEnd().orElse(0)
+                : 0;
+    }
+
+    /** Returns whether the peer's whole log start refers to the records of this log. */
+    boolean hasSameHistory(int peerId) {
+        return findCommonPrefixEnd(peerId) == Long.MAX_VALUE;
     }
 
     /** Returns whether the metadata says that the peer may not answer, although it is not fenced. */

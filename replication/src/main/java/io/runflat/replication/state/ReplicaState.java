@@ -12,6 +12,7 @@ import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The part of a replica that outlives its roles: log, metadata and listeners. The log's committed offset is the high watermark. */
 public final class ReplicaState {
@@ -24,6 +25,10 @@ public final class ReplicaState {
     private TopicInfo topic;
     private PartitionInfo info;
     private long leaderHighWatermark;
+    /** The forced election for which {@link #commonPrefixEndOffset} holds. */
+    private int comparedElectionEpoch = -1;
+
+    private long commonPrefixEndOffset;
     private List<Runnable> listeners = new ArrayList<>(0);
     /** While the listeners run, a change replaces the list, since a listener may add or remove listeners. */
     private boolean listenersRunning;
@@ -103,6 +108,29 @@ public final class ReplicaState {
 
     public void recordLeaderHighWatermark(long highWatermark) {
         leaderHighWatermark = highWatermark;
+    }
+
+    public boolean hasMissedForcedElection() {
+        return info.forcedElectionEpoch() > log.getEndEpoch();
+    }
+
+    /** Records the result of a subscription: from {@code endOffset} on, the log differs from the leader's. */
+    public void recordCommonPrefix(long endOffset) {
+        comparedElectionEpoch = info.forcedElectionEpoch();
+        commonPrefixEndOffset = endOffset;
+    }
+
+    /**
+     * Returns the offset up to which the leader's log start applies to this log, since a forced election reuses offsets. Empty
+     * if the log has missed one and no leader has compared it since.
+     */
+    public OptionalLong findCommonPrefixEnd() {
+        if (!hasMissedForcedElection()) {
+            return OptionalLong.of(Long.MAX_VALUE);
+        }
+        return comparedElectionEpoch == info.forcedElectionEpoch()
+                ? OptionalLong.of(commonPrefixEndOffset)
+                : OptionalLong.empty();
     }
 
     /**
