@@ -23,7 +23,7 @@ final class CongestionController {
 
     /** A record waits for an event loop about this many times for each wait for a WAL or a follower. */
     private static final int LOOP_WAITS_PER_COMMIT = 4;
-    /** Bounds the effect of one pause or stall. The bound rises with the baseline, to at most twice this. */
+    /** Bounds the effect of one pause or stall. The bound rises with the baseline, so it always exceeds the target. */
     private static final double MAX_DELAY_MS = 10;
 
     /** An append that has waited this long shows a stall, which says nothing about the baseline. */
@@ -102,7 +102,7 @@ final class CongestionController {
         double loopDelayMs = loopDelayNanos / 1e6;
         double walDelayMs = walWaitNanos / 1e6 / LOOP_WAITS_PER_COMMIT;
         double peerDelayMs = peerDelayNanos / 1e6 / LOOP_WAITS_PER_COMMIT;
-        double maxDelayMs = MAX_DELAY_MS + Math.min(MAX_DELAY_MS, baselineDelayMs);
+        double maxDelayMs = baselineDelayMs + Math.max(MAX_DELAY_MS, baselineDelayMs);
         double delayMs = Math.clamp(loopDelayMs + walDelayMs + peerDelayMs, 0, maxDelayMs);
         double gain = walWaitNanos > STALL_NANOS ? 0 : Math.min(1, weightSeconds / DELAY_TIME_CONSTANT_SECONDS);
         averageDelayMs += gain * (delayMs - averageDelayMs);

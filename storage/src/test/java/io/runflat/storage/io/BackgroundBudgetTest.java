@@ -164,6 +164,23 @@ final class BackgroundBudgetTest {
         assertThat(runWork(1_000, WorkClass.REPLAY)).isGreaterThan(500);
     }
 
+    /** The model: a burst of appends waits {@code burstWaitMs} for the disk, and each MB/s of replay adds 1 ms. */
+    @ParameterizedTest
+    @CsvSource({"20", "60", "100", "200"})
+    void replayYieldsThroughoutABurstOfAppends(long burstWaitMs) {
+        startAppends(100);
+        runWork(3_000, WorkClass.REPLAY);
+        for (int step = 0; step < 600; step++) {
+            int mbPerSecond = 10 * runWork(100, WorkClass.REPLAY);
+            walWaitNanos = (burstWaitMs + mbPerSecond) * MILLISECOND;
+            if (step >= 100) {
+                assertThat(walWaitNanos / MILLISECOND)
+                        .as("wait in ms at step %d", step)
+                        .isLessThan(3 * burstWaitMs + 20);
+            }
+        }
+    }
+
     @Test
     void oneStallCausesOnlyOneReduction() {
         startAppends(100);
