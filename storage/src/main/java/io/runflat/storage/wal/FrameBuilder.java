@@ -12,30 +12,29 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the queued entries into frames. Owned by the WAL loop, except that any shard may enqueue. */
 final class FrameBuilder {
     private static final int HEADER_NOT_WRITTEN = -1;
 
-    private record HandOff(WalSubmitter submitter, List<WalEntry> entries) {}
-
     private record LargeBatch(BatchLocation location, int frameIndex) {}
 
-    private final Queue<HandOff> handOffs = new ConcurrentLinkedQueue<>();
-    private final Map<WalSubmitter, Integer> completedCounts = new LinkedHashMap<>();
+    private final WalQueue queue = new WalQueue();
+    private final Map<WalSubmitter, List<WalEntry>> completedEntries = new LinkedHashMap<>();
     private final List<LargeBatch> largeBatches = new ArrayList<>();
     private final Clock clock;
     private final CompressionPolicy compression;
     private final ByteBuffer frame;
     private final ByteBuffer compressedFrame;
     private int largeBatchBytes;
-    private int nextEntryIndex;
+    /** The entry that did not end in the last frame. It starts the next one. */
+    private @Nullable WalEntry unfinishedEntry;
+
     private int copiedPayloadBytes = HEADER_NOT_WRITTEN;
     private int continuationBytes;
     private boolean containsMutation;
-    private boolean full;
 
     FrameBuilder(int maxFrameBytes, Clock clock, CompressionPolicy compression) {
         this.clock = clock;
@@ -44,17 +43,17 @@ final class FrameBuilder {
         compressedFrame = Blocks.allocateBuffer(maxFrameBytes);
     }
 
-    void enqueueEntries(WalSubmitter submitter, List<WalEntry> entries) {
-        handOffs.add(new HandOff(submitter, entries));
+    void enqueueEntries(List<WalEntry> entries) {
+        queue.enqueueEntries(entries);
     }
 
     boolean hasEntries() {
-        return !handOffs.isEmpty();
+        return isFull() || queue.hasEntries();
     }
 
     /** Whether the last frame left entries in the queue. */
     boolean isFull() {
-        return full;
+        return unfinishedEntry != null;
     }
 
     /** Whether the last frame contains more than barriers. */
@@ -69,22 +68,17 @@ final class FrameBuilder {
         largeBatches.clear();
         largeBatchBytes = 0;
         containsMutation = false;
-        full = false;
-        for (HandOff handOff = handOffs.peek(); handOff != null && !full; handOff = handOffs.peek()) {
-            int firstIndex = nextEntryIndex;
-            List<WalEntry> entries = handOff.entries();
-            while (nextEntryIndex < entries.size() && copyEntry(entries.get(nextEntryIndex))) {
-                nextEntryIndex++;
-            }
-            if (nextEntryIndex > firstIndex) {
-                completedCounts.merge(handOff.submitter(), nextEntryIndex - firstIndex, Integer::sum);
-            }
-            full = nextEntryIndex < entries.size();
-            if (!full) {
-                handOffs.remove();
-                nextEntryIndex = 0;
-            }
+        if (isFull()) {
+            queue.extendBacklog();
         }
+        WalEntry entry = isFull() ? unfinishedEntry : queue.pollEntry();
+        while (entry != null && copyEntry(entry)) {
+            completedEntries
+                    .computeIfAbsent(Objects.requireNonNull(entry.handOff).submitter, _ -> new ArrayList<>())
+                    .add(entry);
+            entry = queue.pollEntry();
+        }
+        unfinishedEntry = entry;
     }
 
     /** The uncompressed size of the last frame's payload. */
@@ -155,18 +149,18 @@ final class FrameBuilder {
 
     /** The entries that ended in the last frame, until they are reported. */
     int countCompletedEntries() {
-        return completedCounts.values().stream().mapToInt(Integer::intValue).sum();
+        return completedEntries.values().stream().mapToInt(List::size).sum();
     }
 
-    /** Tells each shard how many of its entries ended in the last frame. */
+    /** Tells each shard which of its entries ended in the last frame. */
     void reportDurableEntries() {
-        completedCounts.forEach(WalSubmitter::reportDurableEntries);
-        completedCounts.clear();
+        completedEntries.forEach(WalSubmitter::reportDurableEntries);
+        completedEntries.clear();
     }
 
     /** A large batch is split only at the end of a file, or if no frame can hold it. */
     private boolean needsNextFrame(WalEntry entry) {
-        int entryBytes = EntryHeader.SIZE + entry.payloadBytes;
+        int entryBytes = entry.getSizeBytes();
         return entry.location != null
                 && entryBytes > frame.remaining()
                 && frame.limit() == frame.capacity()

@@ -14,6 +14,9 @@ public abstract class WalEntry {
 
     int payloadBytes;
 
+    /** Null while the entry is open. */
+    WalSubmitter.@Nullable HandOff handOff;
+
     protected WalEntry(
             EntryHeader header,
             ByteBuffer payload,
@@ -27,6 +30,10 @@ public abstract class WalEntry {
         this.payloadBytes = payloadBytes;
     }
 
-    /** Runs on the shard's loop, in submission order. */
+    final int getSizeBytes() {
+        return EntryHeader.SIZE + payloadBytes;
+    }
+
+    /** Runs on the shard's loop, in the order of {@link WalQueue}. */
     protected abstract void onDurable();
 }

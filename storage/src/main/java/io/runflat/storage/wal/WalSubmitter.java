@@ -3,9 +3,9 @@ package io.runflat.storage.wal;
 import io.runflat.common.EventLoop;
 import io.runflat.common.RecordStage;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -20,23 +20,25 @@ public final class WalSubmitter {
     private final EventLoop loop;
     private final WalWriter writer;
     private final Runnable handOffTask = this::handOffEntries;
-    private final Queue<WalEntry> entriesInFlight = new ArrayDeque<>();
 
     /** The shard adds, and only the WAL loop changes or removes. */
     private final Queue<HandOff> handOffs = new ConcurrentLinkedQueue<>();
 
     private List<WalEntry> openEntries = new ArrayList<>();
     private long handedOffCount;
+    private int inFlightCount;
     private long openSinceNanos;
     private long lastAppendNanos;
     private long unsyncedBytes;
 
     /** The entries of one hand-off that the WAL loop has not made durable. */
-    private static final class HandOff {
-        final long timeNanos;
-        int remainingCount;
+    static final class HandOff {
+        final WalSubmitter submitter;
+        private final long timeNanos;
+        private int remainingCount;
 
-        HandOff(long timeNanos, int entryCount) {
+        HandOff(WalSubmitter submitter, long timeNanos, int entryCount) {
+            this.submitter = submitter;
             this.timeNanos = timeNanos;
             this.remainingCount = entryCount;
         }
@@ -101,38 +103,39 @@ public final class WalSubmitter {
     }
 
     /** Called on the WAL loop, once per commit. */
-    void reportDurableEntries(int count) {
+    void reportDurableEntries(List<WalEntry> entries) {
         long handOffNanos = handOffs.element().timeNanos;
-        for (int remainingCount = count; remainingCount > 0; ) {
-            HandOff oldest = handOffs.element();
-            int durableCount = Math.min(remainingCount, oldest.remainingCount);
-            remainingCount -= durableCount;
-            oldest.remainingCount -= durableCount;
-            if (oldest.remainingCount == 0) {
-                handOffs.remove();
-            }
+        for (WalEntry entry : entries) {
+            Objects.requireNonNull(entry.handOff).remainingCount--;
+        }
+        while (!handOffs.isEmpty() && handOffs.element().remainingCount == 0) {
+            handOffs.remove();
         }
         loop.execute(() -> {
             loop.recordStage(RecordStage.WAL, handOffNanos);
-            completeEntries(count);
+            completeEntries(entries);
         });
     }
 
     private void handOffEntries() {
-        if (openEntries.isEmpty() || entriesInFlight.size() >= MAX_ENTRIES_IN_FLIGHT) {
+        if (openEntries.isEmpty() || inFlightCount >= MAX_ENTRIES_IN_FLIGHT) {
             return;
         }
-        handOffs.add(new HandOff(loop.getClock().getMonotonicNanos(), openEntries.size()));
+        HandOff handOff = new HandOff(this, loop.getClock().getMonotonicNanos(), openEntries.size());
+        handOffs.add(handOff);
+        for (WalEntry entry : openEntries) {
+            entry.handOff = handOff;
+        }
         List<WalEntry> entries = openEntries;
         openEntries = new ArrayList<>();
         handedOffCount += entries.size();
-        entriesInFlight.addAll(entries);
-        writer.enqueueEntries(this, entries);
+        inFlightCount += entries.size();
+        writer.enqueueEntries(entries);
     }
 
-    private void completeEntries(int count) {
-        for (int index = 0; index < count; index++) {
-            WalEntry entry = entriesInFlight.remove();
+    private void completeEntries(List<WalEntry> entries) {
+        inFlightCount -= entries.size();
+        for (WalEntry entry : entries) {
             unsyncedBytes -= entry.payloadBytes;
             entry.onDurable();
         }

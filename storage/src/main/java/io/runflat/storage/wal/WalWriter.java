@@ -134,9 +134,9 @@ public final class WalWriter {
         return closed;
     }
 
-    void enqueueEntries(WalSubmitter submitter, List<WalEntry> entries) {
+    void enqueueEntries(List<WalEntry> entries) {
         if (!context.status().isStopped()) {
-            builder.enqueueEntries(submitter, entries);
+            builder.enqueueEntries(entries);
             activateIfIdle();
         }
     }
