@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class DirectoryHealthTest {
     private final SimulatedStorage storage = new SimulatedStorage(3).startDirectory();
@@ -234,7 +233,6 @@ final class DirectoryHealthTest {
     }
 
     @Test
-    @ExpectedToFail(value = "unreadable-sector-fails-directory-again", withExceptions = AssertionError.class)
     void unreadableSectorDoesNotFailTheDirectoryAgainAfterARestart() {
         storage.appendCommittedBatches(log, 400, 500);
         storage.closeDirectory();
@@ -258,7 +256,6 @@ final class DirectoryHealthTest {
 
     /** One frame of 2 MiB per 200 ms is a disk of 10 MiB/s. */
     @Test
-    @ExpectedToFail(value = "wal-backlog-delays-other-partitions", withExceptions = AssertionError.class)
     void backlogOfOneLogDoesNotDelayAnotherLog() {
         SimulatedStorage large = new SimulatedStorage(4);
         large.config = StorageConfig.createDefault(2L << 30, 8L << 30);

@@ -75,6 +75,7 @@ public final class SimulatedBroker extends SimulatedMachine {
     private long errorCountAtStart;
     private boolean shuttingDown;
     private boolean scrubbed;
+    private boolean mayHaveBadBlocks;
 
     /** From the latest request, so that the final shutdown overrides the restart of one that is in progress. */
     private long shutdownDowntimeMs;
@@ -161,7 +162,12 @@ public final class SimulatedBroker extends SimulatedMachine {
     }
 
     public boolean hasUnscrubbedDamage() {
-        return !scrubbed && disks.stream().anyMatch(SimulatedDisk::isDamaged);
+        return !scrubbed && (mayHaveBadBlocks || disks.stream().anyMatch(SimulatedDisk::isDamaged));
+    }
+
+    /** A block that fails consecutive reads counts as corrupt until it is read again, also after a restart. */
+    public void recordRandomReadErrors() {
+        mayHaveBadBlocks = true;
     }
 
     /** Only after the last fault. */

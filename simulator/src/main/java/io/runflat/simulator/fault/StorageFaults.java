@@ -81,6 +81,9 @@ final class StorageFaults {
         DiskFaults faults = disk.getFileSystem().getFaults();
         double probability = random.nextBoolean() ? 1 : 0.1;
         LOG.info("Failing {} on {} with probability {}", operations, disk, probability);
+        if (operations.contains(Operation.READ) && probability < 1) {
+            broker.recordRandomReadErrors();
+        }
         faults.failOperations((operation, _) -> operations.contains(operation) && random.nextDouble() < probability);
         timer.scheduleEnd(() -> {
             faults.failOperations((_, _) -> false);

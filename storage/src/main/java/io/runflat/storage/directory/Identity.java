@@ -24,7 +24,7 @@ record Identity(
         int walFileCount,
         int sharedEndIndex,
         int formatVersion) {
-    private static final String FILE_NAME = "identity";
+    private static final String FILE_NAME = DirectoryContext.IDENTITY_FILE_NAME;
     private static final int MAGIC = 0x52464944; // "RFID"
     private static final int MIN_SIZE = 3 * Integer.BYTES;
 

@@ -15,7 +15,9 @@ public record DirectoryContext(
         DirectoryStatus status,
         IoScheduler scheduler,
         BackgroundBudget budget,
-        BackgroundQueue background) {
+        BackgroundQueue background,
+        BlockReader blockReader) {
+    public static final String IDENTITY_FILE_NAME = "identity";
 
     public static DirectoryContext create(
             Path path, StorageConfig config, FileSystem fileSystem, EventLoop backgroundLoop) {
@@ -28,6 +30,8 @@ public record DirectoryContext(
                 scheduler,
                 status,
                 config.timing().tickMs());
-        return new DirectoryContext(path, config, fileSystem, clock, status, scheduler, budget, background);
+        BlockReader blockReader = new BlockReader(fileSystem, path.resolve(IDENTITY_FILE_NAME));
+        return new DirectoryContext(
+                path, config, fileSystem, clock, status, scheduler, budget, background, blockReader);
     }
 }

@@ -41,7 +41,7 @@ record ReferenceReader(DirectoryContext context, Segment segment, EpochHistory e
         int endIndex = index + reference.sizeBytes();
         ByteBuffer buffer = readBuffer.getBatchBuffer().prepareBuffer((int) Blocks.alignUp(endIndex));
         try (FileHandle file = StoredFiles.openIfReadable(context.fileSystem(), path)) {
-            if (file == null || file.read(buffer, blockPosition) < endIndex) {
+            if (file == null || context.blockReader().readBlocks(file, path, buffer, blockPosition) < endIndex) {
                 return null;
             }
         }

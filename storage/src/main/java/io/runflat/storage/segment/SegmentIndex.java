@@ -2,8 +2,8 @@ package io.runflat.storage.segment;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.file.FileHandle;
-import io.runflat.common.file.FileSystem;
 import io.runflat.storage.file.Blocks;
+import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -29,13 +29,13 @@ final class SegmentIndex {
         this.slotCount = slotCount;
     }
 
-    static SegmentIndex loadIndex(FileSystem fileSystem, Path path, Segment segment, ReadBuffer readBuffer)
-            throws IOException {
+    static SegmentIndex loadIndex(DirectoryContext context, Segment segment, ReadBuffer readBuffer) throws IOException {
         // Later slots describe batches that a crash has made obsolete, or that the caller does not know yet.
         long lastSlot = segment.endPosition() / segment.indexIntervalBytes();
         ByteBuffer slots = ByteBuffer.allocate(0);
         if (lastSlot > 0) {
-            try (FileHandle file = StoredFiles.openIfReadable(fileSystem, path)) {
+            Path path = SegmentFiles.getIndexPath(context, segment);
+            try (FileHandle file = StoredFiles.openIfReadable(context.fileSystem(), path)) {
                 if (file == null) {
                     CodeProbes.recordHit("storage.index_missing");
                     return new SegmentIndex(segment, slots, 0);
@@ -43,7 +43,7 @@ final class SegmentIndex {
                 int sizeBytes =
                         Math.toIntExact((Math.min(lastSlot, file.getSize() / IndexEntry.SIZE) + 1) * IndexEntry.SIZE);
                 ByteBuffer buffer = readBuffer.prepareBuffer((int) Blocks.alignUp(sizeBytes));
-                int readBytes = Math.min(sizeBytes, file.read(buffer, 0));
+                int readBytes = Math.min(sizeBytes, context.blockReader().readBlocks(file, path, buffer, 0));
                 slots = ByteBuffer.allocate(readBytes).put(0, buffer, 0, readBytes);
             }
         }

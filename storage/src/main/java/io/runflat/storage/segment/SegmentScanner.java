@@ -313,7 +313,7 @@ final class SegmentScanner implements Closeable {
         if (foreignFile == null) {
             window = Unpooled.EMPTY_BUFFER;
             ByteBuffer buffer = readBuffer.prepareBuffer(FileSystem.BLOCK_SIZE);
-            foreignFile = file.read(buffer, 0) >= Segment.HEADER_SIZE
+            foreignFile = readBlocks(file, buffer, 0) >= Segment.HEADER_SIZE
                     && segment.hasForeignHeader(Unpooled.wrappedBuffer(buffer.flip()));
         }
         return foreignFile;
@@ -327,11 +327,16 @@ final class SegmentScanner implements Closeable {
             windowPosition = Blocks.alignDown(position);
             long endPosition = Math.min(segment.endPosition(), Math.max(position + length, windowPosition + readBytes));
             ByteBuffer buffer = readBuffer.prepareBuffer((int) (Blocks.alignUp(endPosition) - windowPosition));
-            file.read(buffer, windowPosition);
+            readBlocks(file, buffer, windowPosition);
             window = Unpooled.wrappedBuffer(buffer.flip());
             readBytes = (int) Math.min(maxReadBytes, (long) READ_GROWTH_FACTOR * readBytes);
         }
         return isInWindow(position, length);
+    }
+
+    private int readBlocks(FileHandle source, ByteBuffer destination, long position) throws IOException {
+        return context.blockReader()
+                .readBlocks(source, SegmentFiles.getDataPath(context, segment), destination, position);
     }
 
     private boolean isInWindow(long position, int length) {
@@ -345,8 +350,7 @@ final class SegmentScanner implements Closeable {
     SegmentIndex getIndex() throws IOException {
         if (index == null) {
             window = Unpooled.EMPTY_BUFFER; // The index shares the read buffer.
-            index = SegmentIndex.loadIndex(
-                    context.fileSystem(), SegmentFiles.getIndexPath(context, segment), segment, readBuffer);
+            index = SegmentIndex.loadIndex(context, segment, readBuffer);
         }
         return index;
     }

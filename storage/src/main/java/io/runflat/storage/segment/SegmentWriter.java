@@ -80,8 +80,7 @@ public final class SegmentWriter {
             return new Replacement(segment, 0, null);
         }
         Segment next = successor.segment();
-        SegmentIndex index = SegmentIndex.loadIndex(
-                context.fileSystem(), SegmentFiles.getIndexPath(context, next), next, readBuffer);
+        SegmentIndex index = SegmentIndex.loadIndex(context, next, readBuffer);
         return new Replacement(
                 segment,
                 next.id(),
