@@ -12,3 +12,6 @@ a full directory stores markers and checkpoints, and writes would stop anyway.
 **Tests.** `FullFollowerTest.fullFollowerConfirmsTheLeaderWithoutAController`.
 
 **Cost.** The leader sends data that the follower ignores, until it removes that follower.
+
+**Why the writes stay open.** A returning controller may elect any member of the ISR that it last recorded. A write that is acknowledged without the full member would be lost in its election, and that
+member can store only a bounded amount. `FullFollowerTest.writesContinueWithoutAController` is expected to fail.

@@ -150,16 +150,22 @@ public record StorageConfig(Memory memory, Wal wal, Segments segments, Sharing s
     }
 
     /**
-     * @param bytesPerSecond the highest read rate of the scrub; 0 disables it
+     * @param bytesPerSecond the read rate of the scrub; 0 disables it
      * @param intervalMs the shortest time between the starts of two passes; a healthy directory also checkpoints this often
+     * @param scalesWithRetention whether the rate exceeds {@code bytesPerSecond} if a pass would otherwise outlast the retention
      */
-    public record Scrub(long bytesPerSecond, long intervalMs) {
-        public static final Scrub DEFAULT = new Scrub(32L * MIB, TimeUnit.MINUTES.toMillis(10));
+    public record Scrub(long bytesPerSecond, long intervalMs, boolean scalesWithRetention) {
+        public static final Scrub DEFAULT = new Scrub(32L * MIB, TimeUnit.MINUTES.toMillis(10), true);
         public static final Scrub DISABLED = new Scrub(0, DEFAULT.intervalMs);
 
         public Scrub {
             requireAtLeast("bytesPerSecond", bytesPerSecond, 0);
             requireAtLeast("intervalMs", intervalMs, 1);
+        }
+
+        /** Describes a fixed rate. */
+        public Scrub(long bytesPerSecond, long intervalMs) {
+            this(bytesPerSecond, intervalMs, false);
         }
 
         public boolean isEnabled() {

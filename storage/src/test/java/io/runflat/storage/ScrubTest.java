@@ -9,7 +9,6 @@ import io.runflat.common.file.ForwardingFileSystem;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No test reads the log before the scrub has found its damage. */
 final class ScrubTest {
@@ -109,13 +107,41 @@ final class ScrubTest {
         assertThat(getDamage().findLostRange(0)).isEqualTo(firstSegment);
     }
 
-    /** A broker of the reference fleet stores 19 TB for three days. */
-    @Test
-    @ExpectedToFail("latent-corruption: a scrub pass at the default rate takes longer than the retention")
-    void defaultRateVerifiesAFullDirectoryWithinTheRetention() {
-        Duration passTime = Duration.ofSeconds(19_000_000_000_000L / StorageConfig.Scrub.DEFAULT.bytesPerSecond());
+    /** Like 19 TB with a retention of three days, the log takes over twice its retention at the base rate. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void defaultRateVerifiesAFullDirectoryWithinTheRetention(boolean isLimitedBySize) {
+        long retentionMs = 200_000;
 
-        assertThat(passTime).isLessThan(Duration.ofDays(3));
+        long passMs = measurePassMs(StorageConfig.Scrub.DEFAULT.scalesWithRetention(), retentionMs, isLimitedBySize);
+
+        // Without appends, the age of a log that is limited by size grows during the pass.
+        assertThat(passMs).isBetween(retentionMs / 2, isLimitedBySize ? retentionMs * 8 / 5 : retentionMs);
+    }
+
+    @Test
+    void fixedRateIgnoresTheRetention() {
+        assertThat(measurePassMs(false, 200_000, true)).isGreaterThan(400_000);
+    }
+
+    private long measurePassMs(boolean scalesWithRetention, long retentionMs, boolean isLimitedBySize) {
+        storage.config = storage.config.withScrub(StorageConfig.Scrub.DISABLED);
+        storage.startDirectory();
+        storage.scheduler.runForMs(isLimitedBySize ? retentionMs : 1);
+        storage.closeDirectory();
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(300, 1_000, scalesWithRetention));
+        storage.shardCount = 1;
+        storage.startDirectory()
+                .findLog(0)
+                .setConfig(new LogConfig(
+                        isLimitedBySize ? LogConfig.UNLIMITED : retentionMs,
+                        isLimitedBySize ? 160_000 : LogConfig.UNLIMITED,
+                        50_000,
+                        Long.MAX_VALUE));
+        long startMs = storage.scheduler.getNowMs();
+        storage.scheduler.runUntil(() -> storage.getStore(0).getScrubPassCount() > 0, 1_000_000);
+        assertThat(storage.findLog(0).getStartOffset()).isZero();
+        return storage.scheduler.getNowMs() - startMs;
     }
 
     @Test

@@ -140,14 +140,16 @@ public final class NodeConfig {
     public StorageConfig createStorageConfig(long volumeBytes) {
         StorageConfig defaults = StorageConfig.createDefault(memoryBytesPerDirectory, volumeBytes);
         StorageConfig.Timing timing = defaults.timing();
+        Optional<Long> scrubRate = values.findValue(Settings.STORAGE_SCRUB_BYTES_PER_SECOND);
         return defaults.withMemoryBudget(values.getValue(Settings.STORAGE_MEMORY_BYTES))
                 .withRetainedProducerCount(values.getValue(Settings.PRODUCER_ID_RETENTION_COUNT))
                 .withMaxProducerCount(Runtime.getRuntime().maxMemory()
                         / HEAP_BYTES_PER_PRODUCER
                         / getDirectories().size())
                 .withScrub(new StorageConfig.Scrub(
-                        values.getValue(Settings.STORAGE_SCRUB_BYTES_PER_SECOND),
-                        values.getValue(Settings.STORAGE_SCRUB_INTERVAL_MS)))
+                        scrubRate.orElse(defaults.scrub().bytesPerSecond()),
+                        values.getValue(Settings.STORAGE_SCRUB_INTERVAL_MS),
+                        scrubRate.isEmpty()))
                 .withTiming(new StorageConfig.Timing(
                         timing.tickMs(),
                         timing.retentionCheckMs(),

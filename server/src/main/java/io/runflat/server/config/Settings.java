@@ -123,8 +123,9 @@ final class Settings {
             "storage.scrub.bytes.per.second",
             BROKER,
             createLongRange(0, Long.MAX_VALUE),
-            StorageConfig.Scrub.DEFAULT.bytesPerSecond(),
-            "The highest rate at which each data directory reads its segments to find corruption. 0 disables the scrub.");
+            null,
+            "The highest rate at which each data directory reads its segments to find corruption. 0 disables the scrub."
+                    + " Default: 32 MiB/s, or more if a pass would outlast the retention or 7 days.");
     static final Setting<Long> STORAGE_SCRUB_INTERVAL_MS = define(
             "storage.scrub.interval.ms",
             BROKER,

@@ -9,6 +9,7 @@ import io.runflat.controller.ControllerConfig;
 import io.runflat.controller.partition.SubstituteConfig;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.kafka.config.KafkaServerConfig.BrokerSetting;
+import io.runflat.storage.StorageConfig;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,15 @@ class NodeConfigTest {
         assertThat(config.createStorageConfig(100 * GIB).memory().budgetBytes()).isEqualTo(GIB);
         assertThat(config.findFaultControlFile()).isEmpty();
         assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void scrubRateScalesWithTheRetentionUnlessItIsSet() {
+        assertThat(parseConfig("log.dirs=/a").createStorageConfig(GIB).scrub()).isEqualTo(StorageConfig.Scrub.DEFAULT);
+        assertThat(parseConfig("storage.scrub.bytes.per.second=1000")
+                        .createStorageConfig(GIB)
+                        .scrub())
+                .isEqualTo(new StorageConfig.Scrub(1_000, StorageConfig.Scrub.DEFAULT.intervalMs(), false));
     }
 
     @Test

@@ -33,6 +33,7 @@ final class ExtentMap {
     private final NavigableMap<Long, Extent> holesByEndOffset = new TreeMap<>();
 
     private long heldBytes;
+    private long storedBytes;
     private long compactedEndOffset;
 
     /** Null after a restart: beyond its checkpointed end, the last file and its index may hold obsolete data. */
@@ -64,6 +65,11 @@ final class ExtentMap {
 
     long getHeldBytes() {
         return heldBytes;
+    }
+
+    /** The size of the held batches on the disk, after compression. */
+    long getStoredBytes() {
+        return storedBytes;
     }
 
     /** Returns the end of the last extent that ends at or below {@code offset}, or 0. */
@@ -230,6 +236,7 @@ final class ExtentMap {
             extentsByEndOffset.put(extent.endOffset(), extent);
             if (extent.isHeld()) {
                 heldBytes += extent.getSizeBytes();
+                storedBytes += extent.segment().estimateStoredBytes(extent.getSizeBytes());
                 if (extent.segment().compaction().isCompacted()) {
                     compactedEndOffset = Math.max(compactedEndOffset, extent.endOffset());
                 }
@@ -242,7 +249,10 @@ final class ExtentMap {
     private void removeExtent(Extent extent) {
         extentsByEndOffset.remove(extent.endOffset());
         holesByEndOffset.remove(extent.endOffset());
-        heldBytes -= extent.isHeld() ? extent.getSizeBytes() : 0;
+        if (extent.isHeld()) {
+            heldBytes -= extent.getSizeBytes();
+            storedBytes -= extent.segment().estimateStoredBytes(extent.getSizeBytes());
+        }
     }
 
     private static boolean hasSegment(Extent extent, Segment segment) {

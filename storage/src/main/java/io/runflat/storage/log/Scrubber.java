@@ -30,6 +30,7 @@ final class Scrubber {
     private final ShardResources shard;
     private final Collection<WalBackedLog> logs;
     private final DirectoryStatus status;
+    private final ScrubPacer pacer;
     private final SequencedSet<WalBackedLog> remainingLogs = new LinkedHashSet<>();
     /** Logs that this pass resumed in the middle. It visits them again, since their start predates the restart. */
     private final Set<WalBackedLog> resumedLogs = new HashSet<>();
@@ -46,6 +47,7 @@ final class Scrubber {
         this.shard = shard;
         this.logs = logs;
         this.status = shard.services.context().status();
+        this.pacer = new ScrubPacer(shard, logs);
     }
 
     long getPassCount() {
@@ -146,12 +148,7 @@ final class Scrubber {
                 readBytes = verified.readBytes();
                 advanceCursor(extent, verified);
             }
-            // The minimum keeps small segments from turning the configured byte rate into a high operation rate.
-            long delayNanos = shard.services
-                    .scrubRate()
-                    .consumeTokens(
-                            Math.max(readBytes, shard.config.segments().ioBytes() / 8),
-                            shard.loop.getClock().getMonotonicNanos());
+            long delayNanos = pacer.recordRead(readBytes);
             shard.services
                     .context()
                     .budget()

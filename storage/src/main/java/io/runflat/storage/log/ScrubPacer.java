@@ -1,0 +1,77 @@
+package io.runflat.storage.log;
+
+import io.runflat.common.TokenBucket;
+import io.runflat.storage.LogConfig;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Paces the scrub of one shard. The shards share the directory's configured rate. One that needs more than an equal share to
+ * complete a pass within the retention of its logs uses its own rate instead. Owned by the shard's event loop.
+ */
+final class ScrubPacer {
+    private static final long UPDATE_INTERVAL_MS = 10_000;
+
+    /** Applies to a log whose retention is longer or unlimited. */
+    private static final long MAX_RETENTION_MS = TimeUnit.DAYS.toMillis(7);
+
+    /** The rest of the retention is a margin for the time in which the scrub yields. */
+    private static final double PASS_SHARE_OF_RETENTION = 0.9;
+
+    private final ShardResources shard;
+    private final Collection<WalBackedLog> logs;
+    /** Keeps small segments from turning the byte rate into a high operation rate. */
+    private final int minReadCost;
+
+    private final TokenBucket retentionRate;
+    private TokenBucket activeRate;
+    private long nextUpdateMs = Long.MIN_VALUE;
+
+    /** {@code logs} is a live view. */
+    ScrubPacer(ShardResources shard, Collection<WalBackedLog> logs) {
+        this.shard = shard;
+        this.logs = logs;
+        this.minReadCost = shard.config.segments().ioBytes() / 8;
+        this.retentionRate =
+                new TokenBucket(0, minReadCost, shard.loop.getClock().getMonotonicNanos());
+        this.activeRate = shard.services.scrubRate();
+    }
+
+    /** Returns the delay before the next read, in nanoseconds. */
+    long recordRead(int readBytes) {
+        long nowNanos = shard.loop.getClock().getMonotonicNanos();
+        if (shard.config.scrub().scalesWithRetention() && shard.getTickTimeMs() >= nextUpdateMs) {
+            nextUpdateMs = shard.getTickTimeMs() + UPDATE_INTERVAL_MS;
+            updateRate(nowNanos);
+        }
+        return activeRate.consumeTokens(Math.max(readBytes, minReadCost), nowNanos);
+    }
+
+    private void updateRate(long nowNanos) {
+        double bytesPerSecond = 0;
+        for (WalBackedLog log : logs) {
+            double passMs = Math.max(PASS_SHARE_OF_RETENTION * estimateRetentionMs(log), (double)
+                    shard.config.scrub().intervalMs());
+            bytesPerSecond += 1_000.0 * log.state.extents.getStoredBytes() / passMs;
+        }
+        retentionRate.setRate(bytesPerSecond, minReadCost, nowNanos);
+        boolean exceedsShare = bytesPerSecond * shard.memory.getBudget().getShardCount()
+                > shard.config.scrub().bytesPerSecond();
+        activeRate = exceedsShare ? retentionRate : shard.services.scrubRate();
+    }
+
+    /** A log that has reached {@code retention.bytes} keeps a segment for the age of its oldest one. */
+    private long estimateRetentionMs(WalBackedLog log) {
+        LogConfig config = log.core.getConfig();
+        ExtentMap extents = log.state.extents;
+        long retentionMs = config.retentionMs() == LogConfig.UNLIMITED
+                ? MAX_RETENTION_MS
+                : Math.min(config.retentionMs(), MAX_RETENTION_MS);
+        if (config.retentionBytes() == LogConfig.UNLIMITED || extents.getHeldBytes() <= config.retentionBytes()) {
+            return retentionMs;
+        }
+        long ageMs = shard.loop.getClock().getWallClockMs()
+                - extents.getExtents().getFirst().segment().writeTimeMs();
+        return ageMs > 0 ? Math.min(retentionMs, ageMs) : retentionMs;
+    }
+}
