@@ -22,6 +22,9 @@ public final class ScrubChecker {
         Shards shards = broker.findShards();
         boolean isComplete = true;
         for (SimulatedDisk disk : broker.getDisks()) {
+            if (broker.isLost() || disk.isLost()) {
+                continue;
+            }
             DataDirectory directory = broker.findDirectory(disk);
             if (shards == null || directory == null) {
                 return false;
