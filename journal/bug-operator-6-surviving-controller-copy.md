@@ -8,4 +8,4 @@ A tester (a model) followed the documented procedure with a survivor that lacked
 
 **Tests.** `DivergedHistoryTest.acceptedLossAdmitsRestartedBrokersAndRepeatsNoEpochOrProducerId` and `brokerAboveTheAcceptedVersionIsRefused`. `MetadataLossIT` replaces the tester's script, which lacks the new step; its survivor also lacks a topic and a leader change.
 
-**Cost.** All brokers restart. A lost topic's records stay on disk but can be read only with `log dump`. A lost increase of a retention takes effect as a decrease.
+**Cost.** All brokers restart. A lost topic's records stay on disk but can be read only with `log dump`. Lost moves, partitions and retention settings needed [a second fix](bug-accepted-loss-ignores-retained-logs.md).

@@ -46,11 +46,11 @@ final class LossAcceptance {
         if (state.getNextProducerId() >= AllocateProducerIdsRequest.MIN_PRODUCER_ID) {
             writer.writeRecord(new MetadataRecord.NextProducerId(state.getNextProducerId() + PRODUCER_ID_MARGIN));
         }
-        // An ISR may be outdated, so a recovery election compares the logs of every partition.
+        // Replicas, ISRs and elections may be outdated, so a recovery election compares the logs on all brokers.
         PartitionControl partitions = new PartitionControl(writer, config.substitutes());
         state.forEachPartition((partitionId, partition) -> {
             PartitionChange change = new PartitionChange(partition);
-            change.restartRecovery(EPOCH_MARGIN);
+            change.startLogSearch(EPOCH_MARGIN);
             partitions.writeChange(partitionId, change);
         });
         writer.acceptLoss(config.acceptedLossVersion());

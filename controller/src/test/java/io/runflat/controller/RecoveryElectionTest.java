@@ -347,7 +347,7 @@ class RecoveryElectionTest {
 
     private List<Integer> findAwaitedBrokers() {
         return AwaitedReplicas.findAwaitedBrokers(
-                getPartition(), id -> cluster.getImage().brokers().get(id));
+                getPartition(), cluster.getImage().brokers());
     }
 
     private ElectLeadersRequest createForcedElection(boolean dryRun) {

@@ -10,10 +10,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,18 +51,12 @@ class MetadataLossIT {
             cluster.killNode(1);
             topic.appendValues(100, 0);
             cluster.killAllNodes();
-            for (int controllerId : List.of(1001, 1002)) {
-                LocalFiles.copyTree(getRaftDirectory(cluster, SURVIVOR_ID), getRaftDirectory(cluster, controllerId));
-            }
+            copySurvivorLog(cluster);
             cluster.startNodes(cluster.getControllerIds());
             long lostVersion = findVersionOfRefusedBrokers(cluster);
 
             cluster.killAllNodes();
-            options.setProperty(
-                    node -> cluster.getControllerIds().contains(node.id()),
-                    "accepted.metadata.loss.version",
-                    Long.toString(lostVersion));
-            cluster.startAllNodes();
+            startWithAcceptedLoss(cluster, options, lostVersion);
 
             commands.waitUntilHealthy();
             topic.appendValues(100, 0);
@@ -72,6 +74,87 @@ class MetadataLossIT {
             assertLogCountAfterRestart(cluster, commands, 1);
             topic.assertLogHasAcknowledgedValues();
         }
+    }
+
+    @Test
+    void lostReassignmentAndLostPartitionKeepTheirRecords() throws Exception {
+        ClusterOptions options = TestCluster.createOptions(directory, 4, 3);
+        try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+            OperatorCommands commands = new OperatorCommands(directory, cluster);
+            JavaClients clients = new JavaClients(cluster.getBootstrapServers());
+            clients.createTopic(new NewTopic("events", Map.of(0, List.of(1, 2))));
+            clients.createTopic(new NewTopic("empty", 4, (short) 3));
+            commands.waitUntilHealthy();
+            cluster.killNode(SURVIVOR_ID);
+            try (Admin admin = clients.createAdmin()) {
+                movePartition(admin, List.of(3, 4));
+                addPartition(admin, List.of(1, 2));
+            }
+            appendToBothPartitions(clients, 0);
+            cluster.killAllNodes();
+            copySurvivorLog(cluster);
+
+            startWithAcceptedLoss(cluster, options, 100_000);
+
+            try (Admin admin = clients.createAdmin()) {
+                addPartition(admin, List.of(4, 1));
+                appendToBothPartitions(clients, 1);
+                movePartition(admin, List.of(3, 4));
+            }
+            assertThat(clients.readTopic("events"))
+                    .map(ConsumerRecord::value)
+                    .containsExactlyInAnyOrder("0@0", "0@1", "1@0", "1@1");
+            commands.waitUntilHealthy();
+            TestCluster.assertNoNodeHasCrashed(cluster);
+        }
+    }
+
+    private static void movePartition(Admin admin, List<Integer> replicas) throws Exception {
+        admin.alterPartitionReassignments(
+                        Map.of(new TopicPartition("events", 0), Optional.of(new NewPartitionReassignment(replicas))))
+                .all()
+                .get();
+        assertThat(Waits.waitUntil(
+                        JavaClients.TIMEOUT,
+                        () -> admin.listPartitionReassignments()
+                                .reassignments()
+                                .toCompletionStage()
+                                .toCompletableFuture()
+                                .join()
+                                .isEmpty()))
+                .as("the reassignment to %s completes", replicas)
+                .isTrue();
+    }
+
+    private static void addPartition(Admin admin, List<Integer> replicas) throws Exception {
+        admin.createPartitions(Map.of("events", NewPartitions.increaseTo(2, List.of(replicas))))
+                .all()
+                .get();
+    }
+
+    private static void appendToBothPartitions(JavaClients clients, long expectedOffset) throws Exception {
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of())) {
+            for (int index = 0; index < 2; index++) {
+                var record = new ProducerRecord<String, String>("events", index, null, index + "@" + expectedOffset);
+                assertThat(producer.send(record).get().offset())
+                        .as("offset in partition %s", index)
+                        .isEqualTo(expectedOffset);
+            }
+        }
+    }
+
+    private static void copySurvivorLog(LocalCluster cluster) throws IOException {
+        for (int controllerId : List.of(1001, 1002)) {
+            LocalFiles.copyTree(getRaftDirectory(cluster, SURVIVOR_ID), getRaftDirectory(cluster, controllerId));
+        }
+    }
+
+    private static void startWithAcceptedLoss(LocalCluster cluster, ClusterOptions options, long lostVersion) {
+        options.setProperty(
+                node -> cluster.getControllerIds().contains(node.id()),
+                "accepted.metadata.loss.version",
+                Long.toString(lostVersion));
+        cluster.startAllNodes();
     }
 
     private static long findVersionOfRefusedBrokers(LocalCluster cluster) {

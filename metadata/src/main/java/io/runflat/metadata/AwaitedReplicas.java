@@ -2,6 +2,7 @@ package io.runflat.metadata;
 
 import io.runflat.common.DirectoryHealth;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +26,18 @@ public final class AwaitedReplicas {
      * Returns the brokers that must start for a recovery election to continue. A superseded replica is named only if no
      * other is absent, since the election then lacks intact answers.
      */
-    public static List<Integer> findAwaitedBrokers(
-            PartitionInfo partition, IntFunction<@Nullable BrokerInfo> findBroker) {
+    public static List<Integer> findAwaitedBrokers(PartitionInfo partition, Map<Integer, BrokerInfo> brokers) {
         if (!partition.recovering()) {
             return List.of();
         }
+        IntFunction<@Nullable BrokerInfo> findBroker = brokers::get;
         IntPredicate isStopped = brokerId -> {
             BrokerInfo broker = findBroker.apply(brokerId);
             return broker != null && (broker.fenced() || broker.shuttingDown());
         };
+        if (partition.isSearchingLogs()) {
+            return brokers.keySet().stream().filter(isStopped::test).toList();
+        }
         List<Integer> possibleCopies = findPossibleCopies(partition, findBroker, isStopped);
         return possibleCopies.isEmpty() ? findAbsentReplicas(partition, findBroker, isStopped) : possibleCopies;
     }

@@ -26,7 +26,7 @@ public enum BrokerSetting {
     RETAIN_UNASSIGNED_LOGS(
             "retain.unassigned.logs",
             TopicSetting.Type.BOOLEAN,
-            "Keeps the logs that the metadata does not assign to the broker. An accepted loss of metadata sets it."),
+            "Keeps the logs that the metadata does not assign to the broker, and suspends retention and compaction. An accepted loss of metadata sets it."),
     SLOW_BROKER_MIN_DELAY_MS(
             "slow.broker.min.delay.ms",
             TopicSetting.Type.LONG,

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryMinInsyncReplicas the lowest {@code minInsyncReplicas} that a committed record may have relied on
  * @param handoverTarget the ISR member for which the leader is asked to drain, or {@link #NO_BROKER}
  * @param recovering whether replicas must report their positions for a recovery election
- * @param forcedElectionEpoch the last leader epoch that began with a forced, possibly lossy election, or -1
+ * @param forcedElectionEpoch the last leader epoch that began with a forced, possibly lossy election, or -1; the next
+ *     one during a {@linkplain #isSearchingLogs log search}
  * @param addingReplicas the replicas that the partition did not have before the current reassignment
  * @param substitutes a slot has at most one temporary and one permanent one; null only in metadata of cluster version 1
  * @param incompleteReplicas the replicas that last reported absent ranges; null only in metadata of cluster version 1
@@ -105,6 +106,14 @@ public record PartitionInfo(
     @Override
     public List<Integer> supersededReplicas() {
         return Objects.requireNonNull(supersededReplicas);
+    }
+
+    /**
+     * Returns whether the recovery election asks every broker for its log. It does after an accepted loss of metadata, which
+     * may have removed the decisions that placed the log.
+     */
+    public boolean isSearchingLogs() {
+        return recovering && forcedElectionEpoch > leaderEpoch;
     }
 
     /** Returns the admitted replicas outside the ISR that may still hold one of the required copies of a record. */

@@ -64,6 +64,7 @@ final class TestCluster implements ControllerChannel {
     int forcedElectionEpoch = -1;
     int clusterVersion = ClusterVersion.LATEST;
     boolean topicDeleted;
+    BrokerOverrides overrides = BrokerOverrides.EMPTY;
     SecurityImage security = SecurityImage.EMPTY;
 
     private final List<TestBroker> brokers = IntStream.rangeClosed(1, 4)
@@ -187,7 +188,7 @@ final class TestCluster implements ControllerChannel {
                 new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.id(), topic)),
                 new TreeMap<>(topicDeleted ? Map.of() : Map.of(topic.name(), topic)),
                 security,
-                BrokerOverrides.EMPTY,
+                overrides,
                 clusterVersion);
     }
 

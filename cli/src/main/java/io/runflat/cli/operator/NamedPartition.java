@@ -133,8 +133,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
                 getDamagedReplicas(image),
                 info.incompleteReplicas(),
                 info.substitutes(),
-                AwaitedReplicas.findAwaitedBrokers(
-                        info, brokerId -> image.brokers().get(brokerId)),
+                AwaitedReplicas.findAwaitedBrokers(info, image.brokers()),
                 stalled);
     }
 

@@ -100,6 +100,10 @@ public final class MetadataWriter {
         return history.containsStamp(stamp, appendedVersion);
     }
 
+    public boolean hasAcceptedLoss() {
+        return history.acceptedLossVersion() > 0;
+    }
+
     public boolean isBatchLarge() {
         return batch.size() >= LARGE_BATCH_RECORDS;
     }

@@ -11,10 +11,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A replica's answers to recovery elections. The controller keeps them only in memory, so a broker repeats them while a
  * partition is recovering.
+ *
+ * @param search present while a partition is in a log search
  */
 @WireTag(3)
-public record ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer> answers)
-        implements ControllerRequest<ReportPositionsRequest.Response> {
+public record ReportPositionsRequest(
+        int brokerId,
+        long brokerEpoch,
+        List<Answer> answers,
+        @Nullable Search search) implements ControllerRequest<ReportPositionsRequest.Response> {
+    public ReportPositionsRequest(int brokerId, long brokerEpoch, List<Answer> answers) {
+        this(brokerId, brokerEpoch, answers, null);
+    }
+
+    /** The answers include every log that this shard holds of a partition that is in a log search at {@code metadataVersion}. */
+    public record Search(long metadataVersion, int shardIndex, int shardCount) {}
 
     /**
      * @param position the log end after the replica applied {@code leaderEpoch}

@@ -27,6 +27,7 @@ public final class PartitionChange {
     private int recoveryMinInsyncReplicas;
     private int handoverTarget;
     private boolean forcedElection;
+    private boolean logSearchStarted;
     private boolean epochIncreaseRequired;
     private int skippedEpochCount;
 
@@ -230,10 +231,29 @@ public final class PartitionChange {
     }
 
     /** Forgets which replicas are in sync, and raises the leader and partition epochs by an additional {@code epochMargin}. */
-    public void restartRecovery(int epochMargin) {
+    public void startLogSearch(int epochMargin) {
         setIsr(List.of());
         supersededReplicas = List.of();
         skippedEpochCount = epochMargin;
+        logSearchStarted = true;
+    }
+
+    /** Adds the brokers that are not replicas yet, with a reassignment that drops them once the others have their log. */
+    void addTemporaryReplicas(List<Integer> brokerIds) {
+        List<Integer> addedIds =
+                brokerIds.stream().filter(id -> !replicas.contains(id)).toList();
+        if (!addedIds.isEmpty()) {
+            setReplicas(
+                    Stream.concat(getAssignedReplicas().stream(), addedIds.stream())
+                            .toList(),
+                    targetReplicas.isEmpty() ? getAssignedReplicas() : targetReplicas,
+                    Stream.concat(addingReplicas.stream(), addedIds.stream()).toList());
+        }
+    }
+
+    /** Makes the epoch of a new leader exceed {@code leaderEpoch}. */
+    void skipEpochsThrough(int leaderEpoch) {
+        skippedEpochCount = Math.max(0, leaderEpoch - previous.leaderEpoch());
     }
 
     boolean hasChanges() {
@@ -254,6 +274,7 @@ public final class PartitionChange {
     private PartitionInfo createPartition(int partitionEpoch) {
         boolean recovering = leader == NO_BROKER;
         int leaderEpoch = previous.leaderEpoch() + skippedEpochCount + (leader == previous.leader() ? 0 : 1);
+        int forcedElectionEpoch = forcedElection ? leaderEpoch : previous.forcedElectionEpoch();
         // No record can rely on a lower minimum until there is a leader.
         int recoveryMinimum =
                 recovering ? recoveryMinInsyncReplicas : Math.min(recoveryMinInsyncReplicas, minInsyncReplicas);
@@ -269,7 +290,7 @@ public final class PartitionChange {
                 recoveryMinimum,
                 handoverTarget,
                 recovering,
-                forcedElection ? leaderEpoch : previous.forcedElectionEpoch(),
+                logSearchStarted ? leaderEpoch + 1 : forcedElectionEpoch,
                 addingReplicas,
                 substitutes,
                 incompleteReplicas,

@@ -12,6 +12,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicConfig;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,13 +65,25 @@ public final class PartitionControl {
         return policy;
     }
 
-    /** Every replica starts intact and in the ISR, since an empty log holds all committed records. */
+    long getWrittenVersion() {
+        return writer.getWrittenVersion();
+    }
+
+    /**
+     * Every replica starts intact and in the ISR, since an empty log holds all committed records. A partition that may have
+     * existed in lost metadata starts with a log search instead, while brokers retain such logs. Afterwards, a broker that
+     * still has one moves it to its quarantine.
+     */
     public void createPartition(PartitionId partitionId, List<Integer> replicas, List<DirectoryId> directories) {
         int minInsyncReplicas = getTopicConfig(partitionId).getMinInsyncReplicas(replicas.size());
+        boolean mayHaveLogs = mayRepeatLostPartition(partitionId);
+        boolean isSearchRequired = mayHaveLogs
+                && state.getBrokers().stream()
+                        .anyMatch(broker -> state.getBrokerOverrides().retainsUnassignedLogs(broker.id()));
         // The first change elects the leader and raises both epochs to their initial values.
         PartitionInfo leaderless = new PartitionInfo(
                 replicas,
-                directories,
+                isSearchRequired ? Collections.nCopies(replicas.size(), DirectoryId.REVOKED) : directories,
                 List.of(),
                 replicas,
                 NO_BROKER,
@@ -82,7 +95,19 @@ public final class PartitionControl {
                 /* recovering= */ false,
                 /* forcedElectionEpoch= */ -1,
                 List.of());
-        writeChange(partitionId, new PartitionChange(leaderless));
+        PartitionChange change = new PartitionChange(leaderless);
+        if (isSearchRequired) {
+            change.startLogSearch(/* epochMargin= */ 0);
+        } else if (mayHaveLogs) {
+            change.markForcedElection();
+        }
+        writeChange(partitionId, change);
+    }
+
+    /** Topic IDs never repeat, and an accepted loss has set the forced election epoch in each topic that existed then. */
+    private boolean mayRepeatLostPartition(PartitionId partitionId) {
+        PartitionInfo first = state.findPartition(new PartitionId(partitionId.topicId(), 0));
+        return writer.hasAcceptedLoss() && first != null && first.forcedElectionEpoch() >= 0;
     }
 
     /** Writes nothing if the result equals the current state. */

@@ -22,14 +22,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One intact replica may have lost records unnoticed, by a rollback above its witness or by corruption of its last WAL
  * frame. So the election also waits while all other copies of a record may be on absent replicas.
+ *
+ * <p>After an accepted loss of metadata, the recorded replicas may be outdated. A <em>log search</em> then waits for every
+ * registered broker, counts each log that has a leader epoch, and ends like a forced election, so that no log is deleted.
  */
 public final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
@@ -72,7 +77,10 @@ public final class RecoveryElections {
 
     private static final class Election {
         private final int leaderEpoch;
-        private final Map<Integer, Report> reports = new HashMap<>();
+        /** A metadata version that includes the start of this election. */
+        private final long metadataVersion;
+
+        private final Map<Integer, Report> reports = new TreeMap<>();
         /** Outlives their reports, because a second restart overwrites the evidence. */
         private final Set<Integer> brokersWithDiscardedFrame = new HashSet<>();
 
@@ -81,7 +89,8 @@ public final class RecoveryElections {
 
         private boolean waitReported;
 
-        Election(int leaderEpoch) {
+        Election(int leaderEpoch, long metadataVersion) {
+            this.metadataVersion = metadataVersion;
             this.leaderEpoch = leaderEpoch;
         }
     }
@@ -90,6 +99,7 @@ public final class RecoveryElections {
     private static final long REPORT_DELAY_MS = 5_000;
 
     private final long waitMs;
+    private final LogSearchProgress searchProgress;
     private final MetadataState state;
     private final PartitionControl partitions;
     private final Map<PartitionId, Election> elections = new LinkedHashMap<>();
@@ -97,6 +107,7 @@ public final class RecoveryElections {
     /** A negative {@code waitMs} is unlimited. */
     public RecoveryElections(long waitMs, MetadataState state, PartitionControl partitions) {
         this.waitMs = waitMs;
+        this.searchProgress = new LogSearchProgress(state);
         this.state = state;
         this.partitions = partitions;
     }
@@ -110,7 +121,7 @@ public final class RecoveryElections {
             if (partition == null
                     || !partition.recovering()
                     || partition.leaderEpoch() != answer.leaderEpoch()
-                    || !partition.replicas().contains(request.brokerId())) {
+                    || !(partition.replicas().contains(request.brokerId()) || partition.isSearchingLogs())) {
                 CodeProbes.recordHit("controller.stale_recovery_answer");
                 continue;
             }
@@ -119,21 +130,28 @@ public final class RecoveryElections {
             if (Boolean.TRUE.equals(answer.discardedFrame())) {
                 election.brokersWithDiscardedFrame.add(request.brokerId());
             }
-            if (advanceElection(answer.partitionId(), election, 0)) {
+            // A log search advances with the time, since it also depends on the brokers that have no log.
+            if (!partition.isSearchingLogs() && advanceElection(answer.partitionId(), election, 0)) {
                 elections.remove(answer.partitionId());
             }
+        }
+        if (request.search() != null) {
+            searchProgress.addReport(request.brokerId(), request.brokerEpoch(), request.search());
         }
         return new ReportPositionsRequest.Response(ControllerError.NONE);
     }
 
     public void advanceTime(long elapsedMs) {
+        if (!elections.isEmpty()) {
+            searchProgress.updateVersions();
+        }
         elections.entrySet().removeIf(entry -> advanceElection(entry.getKey(), entry.getValue(), elapsedMs));
     }
 
     private Election getElection(PartitionId partitionId, PartitionInfo partition) {
         Election election = elections.get(partitionId);
         if (election == null || election.leaderEpoch != partition.leaderEpoch()) {
-            election = new Election(partition.leaderEpoch());
+            election = new Election(partition.leaderEpoch(), partitions.getWrittenVersion());
             elections.put(partitionId, election);
         }
         return election;
@@ -156,19 +174,26 @@ public final class RecoveryElections {
         election.waitedMs = Math.max(
                 election.waitedMs,
                 candidates.stream().mapToLong(Candidate::waitedMs).min().orElse(0));
-        List<Integer> absentIds = findPossibleCopies(partition, candidates);
-        boolean isSafe = absentIds.stream().map(partition::getSlot).distinct().count()
-                < Math.max(1, partition.recoveryMinInsyncReplicas() - 1);
+        boolean isSafe = partition.isSearchingLogs()
+                ? searchProgress.isComplete(election.metadataVersion)
+                : findPossibleCopies(partition, election, candidates).stream()
+                                .map(partition::getSlot)
+                                .distinct()
+                                .count()
+                        < Math.max(1, partition.recoveryMinInsyncReplicas() - 1);
         if (!isSafe && !hasTimedOut(partition, election, candidates)) {
-            reportWait(partitionId, election, absentIds);
+            reportWait(partitionId, election, () -> findPossibleCopies(partition, election, candidates));
             return false;
         }
         CodeProbes.recordHit(isSafe ? "controller.recovery_with_all_answers" : "controller.recovery_after_wait");
-        partitions.writeChange(partitionId, createElection(partition, chooseWinner(partition, candidates)));
+        partitions.writeChange(partitionId, createElection(partition, candidates, partition.isSearchingLogs()));
         return true;
     }
 
-    private List<Integer> findPossibleCopies(PartitionInfo partition, List<Candidate> candidates) {
+    private List<Integer> findPossibleCopies(PartitionInfo partition, Election election, List<Candidate> candidates) {
+        if (partition.isSearchingLogs()) {
+            return searchProgress.findPendingBrokers(election.metadataVersion);
+        }
         return AwaitedReplicas.findPossibleCopies(
                 partition,
                 state::findBroker,
@@ -186,27 +211,27 @@ public final class RecoveryElections {
                                 .toList());
     }
 
-    private void reportWait(PartitionId partitionId, Election election, List<Integer> absentIds) {
+    private void reportWait(PartitionId partitionId, Election election, Supplier<List<Integer>> absentIds) {
         if (!election.waitReported && election.waitedMs >= REPORT_DELAY_MS) {
             election.waitReported = true;
             LOG.warn(
                     "Partition {}-{} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them, or if their data is lost, run: runflat partition force-election --all",
                     state.getTopic(partitionId.topicId()).getName(),
                     partitionId.index(),
-                    absentIds);
+                    absentIds.get());
         }
     }
 
     /** An answer counts only while its incarnation is registered and able to lead. */
     private List<Candidate> collectCandidates(PartitionInfo partition, Election election) {
         List<Candidate> candidates = new ArrayList<>();
-        for (int brokerId : partition.replicas()) {
+        for (int brokerId : listAskedBrokers(partition, election)) {
             Report report = election.reports.get(brokerId);
-            BrokerInfo broker = state.getBroker(brokerId);
-            if (report != null && report.brokerEpoch() == broker.epoch()) {
+            BrokerInfo broker = state.findBroker(brokerId);
+            if (report != null && broker != null && report.brokerEpoch() == broker.epoch()) {
                 Answer answer = report.answer();
                 ReplicaCondition condition = ReplicaCondition.evaluateReplica(broker, answer.directoryId());
-                boolean intact = answer.directoryId().equals(partition.getDirectoryId(brokerId));
+                boolean intact = isIntact(partition, brokerId, answer);
                 if (condition.isBetterThan(ReplicaCondition.SHUTTING_DOWN)) {
                     candidates.add(new Candidate(
                             brokerId,
@@ -224,21 +249,44 @@ public final class RecoveryElections {
         return candidates;
     }
 
+    private static List<Integer> listAskedBrokers(PartitionInfo partition, Election election) {
+        return partition.isSearchingLogs()
+                ? Stream.concat(partition.replicas().stream(), election.reports.keySet().stream())
+                        .distinct()
+                        .toList()
+                : partition.replicas();
+    }
+
+    /** A lost decision may have deleted the log in its recorded directory, or admitted a broker that has none recorded. */
+    private static boolean isIntact(PartitionInfo partition, int brokerId, Answer answer) {
+        boolean isAdmitted = answer.directoryId().equals(partition.getDirectoryId(brokerId));
+        return partition.isSearchingLogs()
+                ? !answer.position().equals(LogPosition.EMPTY)
+                        && (isAdmitted || !hasRecordedDirectory(partition, brokerId))
+                : isAdmitted;
+    }
+
+    private static boolean hasRecordedDirectory(PartitionInfo partition, int brokerId) {
+        DirectoryId directoryId = partition.getDirectoryId(brokerId);
+        return !directoryId.equals(DirectoryId.NONE) && !directoryId.equals(DirectoryId.REVOKED);
+    }
+
     /**
      * With enough intact answers, only an intact replica wins. Any other may hold its log in memory alone, or may have
-     * deleted it since it answered, and the election would record its directory as a durable copy.
+     * deleted it since it answered, and the election would record its directory as a durable copy. In a log search,
+     * every log was read from its disk and is retained.
      */
     private static Candidate chooseWinner(PartitionInfo partition, List<Candidate> candidates) {
-        boolean hasQuorum = hasQuorum(partition, candidates);
+        boolean requiresIntact = !partition.isSearchingLogs() && hasQuorum(partition, candidates);
         return Collections.max(
                 candidates.stream()
-                        .filter(candidate -> candidate.intact() || !hasQuorum)
+                        .filter(candidate -> candidate.intact() || !requiresIntact)
                         .toList(),
                 CANDIDATE_ORDER);
     }
 
     private static boolean hasQuorum(PartitionInfo partition, List<Candidate> candidates) {
-        return countIntactSlots(partition, candidates) >= getRequiredIntactCount(partition);
+        return !candidates.isEmpty() && countIntactSlots(partition, candidates) >= getRequiredIntactCount(partition);
     }
 
     private static long countIntactSlots(PartitionInfo partition, List<Candidate> candidates) {
@@ -246,6 +294,9 @@ public final class RecoveryElections {
                 .filter(Candidate::intact)
                 .map(Candidate::brokerId)
                 .toList();
+        if (partition.isSearchingLogs()) {
+            return intactIds.size();
+        }
         return groupAdmittedReplicasBySlot(partition).stream()
                 .filter(intactIds::containsAll)
                 .count();
@@ -258,16 +309,37 @@ public final class RecoveryElections {
                 .values();
     }
 
+    /** A log search with too few logs waits, because brokers whose registration was lost may hold the others. */
     private static int getRequiredIntactCount(PartitionInfo partition) {
+        if (partition.isSearchingLogs()) {
+            int slotCount = (int) partition.replicas().stream()
+                    .filter(brokerId -> hasRecordedDirectory(partition, brokerId))
+                    .map(partition::getSlot)
+                    .distinct()
+                    .count();
+            return slotCount == 0 ? 0 : Math.max(1, slotCount - partition.recoveryMinInsyncReplicas() + 1);
+        }
         return Math.max(1, groupAdmittedReplicasBySlot(partition).size() - partition.recoveryMinInsyncReplicas() + 1);
     }
 
-    private static PartitionChange createElection(PartitionInfo partition, Candidate winner) {
+    private static PartitionChange createElection(
+            PartitionInfo partition, List<Candidate> candidates, boolean isForced) {
+        Candidate winner = chooseWinner(partition, candidates);
         PartitionChange change = new PartitionChange(partition);
+        if (partition.isSearchingLogs()) {
+            // The winner may need the other logs for its absent ranges.
+            change.addTemporaryReplicas(
+                    candidates.stream().map(Candidate::brokerId).toList());
+            change.skipEpochsThrough(winner.position().epoch());
+        }
         change.setDirectoryId(winner.brokerId(), winner.directoryId());
         change.setComplete(winner.brokerId(), winner.complete());
         change.setIsr(List.of(winner.brokerId()));
         change.setLeader(winner.brokerId());
+        if (isForced) {
+            change.markForcedElection();
+            change.revokeFollowerDirectories();
+        }
         return change;
     }
 
@@ -277,8 +349,10 @@ public final class RecoveryElections {
         if (!partition.recovering()) {
             throw new RefusalException(ControllerError.ELECTION_NOT_NEEDED, "Broker " + partition.leader() + " leads");
         }
-        List<Candidate> candidates = collectCandidates(partition, getElection(target.partitionId(), partition));
-        List<ReplicaPosition> positions = partition.replicas().stream()
+        Election election = getElection(target.partitionId(), partition);
+        searchProgress.updateVersions();
+        List<Candidate> candidates = collectCandidates(partition, election);
+        List<ReplicaPosition> positions = listAskedBrokers(partition, election).stream()
                 .map(brokerId -> describeReplica(brokerId, candidates))
                 .toList();
         if (candidates.isEmpty()) {
@@ -288,14 +362,11 @@ public final class RecoveryElections {
             return new ElectLeadersRequest.Result(refusal, PartitionInfo.NO_BROKER, false, positions);
         }
         Candidate winner = chooseWinner(partition, candidates);
-        String message = describeLoss(partition, winner, candidates);
+        String message = describeLoss(partition, election, winner, candidates);
         if (!dryRun) {
             CodeProbes.recordHit("controller.forced_election");
             LOG.warn("Forced election of partition {}: {}", target.partitionId(), message);
-            PartitionChange change = createElection(partition, winner);
-            change.markForcedElection();
-            change.revokeFollowerDirectories();
-            partitions.writeChange(target.partitionId(), change);
+            partitions.writeChange(target.partitionId(), createElection(partition, candidates, /* isForced= */ true));
         }
         return new ElectLeadersRequest.Result(
                 new Outcome(ControllerError.NONE, message), winner.brokerId(), /* mayLoseRecords= */ true, positions);
@@ -310,7 +381,8 @@ public final class RecoveryElections {
                 .orElseGet(() -> new ReplicaPosition(brokerId, null, false, null));
     }
 
-    private String describeLoss(PartitionInfo partition, Candidate winner, List<Candidate> candidates) {
+    private String describeLoss(
+            PartitionInfo partition, Election election, Candidate winner, List<Candidate> candidates) {
         StringBuilder message = new StringBuilder(
                 "Broker %d has the highest position %s; %d of %d required intact replicas answered; acknowledged records after that position may be lost"
                         .formatted(
@@ -318,7 +390,7 @@ public final class RecoveryElections {
                                 winner.position(),
                                 countIntactSlots(partition, candidates),
                                 getRequiredIntactCount(partition)));
-        List<Integer> absentIds = findPossibleCopies(partition, candidates);
+        List<Integer> absentIds = findPossibleCopies(partition, election, candidates);
         if (!absentIds.isEmpty()) {
             message.append(", and may exist only on the unavailable brokers ").append(absentIds);
         }

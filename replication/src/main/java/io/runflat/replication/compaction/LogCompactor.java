@@ -59,7 +59,9 @@ final class LogCompactor {
     /** Returns the pass that is due, or null. Also queries the peers if tombstones wait for them. */
     @Nullable
     CompactionPlan planPass() {
-        if (shard.getTimeMs() < nextPassMs || !shard.hasLease()) {
+        if (shard.getTimeMs() < nextPassMs
+                || !shard.hasLease()
+                || shard.getImage().overrides().retainsUnassignedLogs(shard.getBrokerId())) {
             return null;
         }
         updateEpoch();

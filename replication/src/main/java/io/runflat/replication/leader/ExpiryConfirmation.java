@@ -2,6 +2,7 @@ package io.runflat.replication.leader;
 
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.replication.state.ShardContext;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,17 @@ final class ExpiryConfirmation {
         this.onConfirmed = onConfirmed;
     }
 
-    /** Keeps an earlier expiry, which a slow lease could otherwise never follow. The next check repeats this one. */
+    /**
+     * Keeps an earlier expiry, which a slow lease could otherwise never follow. The next check repeats this one. Nothing
+     * expires while logs are retained after a loss of metadata, which may have included the topic's current settings.
+     */
     void addExpiry(long endOffset) {
-        if (pending == null) {
+        ShardContext shard = replica.getShard();
+        if (pending == null && !shard.getImage().overrides().retainsUnassignedLogs(shard.getBrokerId())) {
             pending = new Expiry(
                     endOffset,
                     replica.getTopic().config(),
-                    replica.getShard().getLoop().getClock().getMonotonicNanos());
+                    shard.getLoop().getClock().getMonotonicNanos());
         }
     }
 

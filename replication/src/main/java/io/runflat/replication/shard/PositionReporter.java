@@ -1,10 +1,14 @@
 package io.runflat.replication.shard;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest.Answer;
+import io.runflat.controller.protocol.ReportPositionsRequest.Search;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
@@ -12,14 +16,15 @@ import io.runflat.replication.state.UnreadableRanges;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Answers recovery elections, and repeats the answers until they end. A recovering replica has no role, so its position
- * cannot change before the next leader epoch.
+ * cannot change before the next leader epoch. In a log search, the logs that no replica uses answer too.
  */
 final class PositionReporter {
     private static final long REPEAT_INTERVAL_MS = 250;
@@ -32,14 +37,27 @@ final class PositionReporter {
 
     private final ShardContext shard;
     private final ControllerChannel controller;
-    private final Collection<Replica> replicas;
+    private final Map<PartitionId, Replica> replicas;
+    private final ShardLogs logs;
+    private final int shardIndex;
+    private final int shardCount;
     private final Ticker.Task reportTask;
     private Map<ElectionId, Long> startTimesMs = new HashMap<>();
     private long nextReportTimeMs;
     private boolean requestInFlight;
+    private boolean isSearching;
 
     /** {@code replicas} is a live view. */
-    PositionReporter(ShardContext shard, ControllerChannel controller, Collection<Replica> replicas) {
+    PositionReporter(
+            ShardContext shard,
+            ControllerChannel controller,
+            Map<PartitionId, Replica> replicas,
+            ShardLogs logs,
+            int shardIndex,
+            int shardCount) {
+        this.logs = logs;
+        this.shardIndex = shardIndex;
+        this.shardCount = shardCount;
         this.shard = shard;
         this.controller = controller;
         this.replicas = replicas;
@@ -51,27 +69,58 @@ final class PositionReporter {
         reportTask.activate();
     }
 
+    /** Every shard reports while any partition is in a log search, so the controller learns that it has no such log. */
+    void startSearching() {
+        isSearching = true;
+        startReporting();
+    }
+
     private boolean onTick() {
         if (requestInFlight || shard.getTimeMs() < nextReportTimeMs) {
             return true;
         }
         Map<ElectionId, Long> previousStartTimesMs = startTimesMs;
         startTimesMs = new HashMap<>();
-        List<Answer> answers = replicas.stream()
-                .map(Replica::getState)
+        ClusterImage image = shard.getImage();
+        isSearching = isSearching
+                && image.topics().values().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .anyMatch(PartitionInfo::isSearchingLogs);
+        List<Answer> answers = Stream.concat(
+                        replicas.values().stream().map(Replica::getState),
+                        isSearching ? findUnusedLogs(image) : Stream.empty())
                 .filter(replica ->
                         replica.getInfo().recovering() && replica.getDirectory().getHealth() != DirectoryHealth.FAILED)
                 .map(replica -> createAnswer(replica, previousStartTimesMs))
                 .toList();
-        if (answers.isEmpty()) {
+        if (answers.isEmpty() && !isSearching) {
             return false;
         }
         requestInFlight = true;
         nextReportTimeMs = shard.getTimeMs() + REPEAT_INTERVAL_MS;
-        ReportPositionsRequest request =
-                new ReportPositionsRequest(shard.getBrokerId(), shard.getBrokerEpoch(), answers);
+        ReportPositionsRequest request = new ReportPositionsRequest(
+                shard.getBrokerId(),
+                shard.getBrokerEpoch(),
+                answers,
+                isSearching ? new Search(image.version(), shardIndex, shardCount) : null);
         controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), _ -> requestInFlight = false);
         return true;
+    }
+
+    private Stream<ReplicaState> findUnusedLogs(ClusterImage image) {
+        return logs.listPartitions().stream()
+                .distinct()
+                .filter(partitionId -> !replicas.containsKey(partitionId))
+                .<ReplicaState>mapMulti((partitionId, results) -> {
+                    PartitionInfo info = image.findPartition(partitionId);
+                    ReplicaState state = info != null && info.isSearchingLogs()
+                            ? logs.findLog(
+                                    Objects.requireNonNull(image.topics().get(partitionId.topicId())), partitionId)
+                            : null;
+                    if (state != null && !state.getLog().getEndPosition().equals(LogPosition.EMPTY)) {
+                        results.accept(state);
+                    }
+                });
     }
 
     private Answer createAnswer(ReplicaState replica, Map<ElectionId, Long> previousStartTimesMs) {

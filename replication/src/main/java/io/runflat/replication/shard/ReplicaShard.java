@@ -87,7 +87,7 @@ final class ReplicaShard implements Shard {
         this.forwarder = new BatchForwarder(context, transport);
         this.receivers = new ReplicationReceivers(context, transport);
         this.senders = new ReplicationSenders(context, this::openStream);
-        this.positionReporter = new PositionReporter(context, controller, replicas.values());
+        this.positionReporter = new PositionReporter(context, controller, replicas, logs, index, shardCount);
         EventLoop loop = context.getLoop();
         transport.registerService(
                 ForwardingMessages.getServiceName(index), loop, connection -> new ForwardingService(this, connection));
@@ -174,10 +174,13 @@ final class ReplicaShard implements Shard {
         boolean replicasRemoved = false;
         for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
             PartitionId partitionId = new PartitionId(topic.id(), partitionIndex);
+            PartitionInfo info = topic.partitions().get(partitionIndex);
+            if (info.isSearchingLogs()) {
+                positionReporter.startSearching();
+            }
             if (partitionId.getShardIndex(shardCount) != index) {
                 continue;
             }
-            PartitionInfo info = topic.partitions().get(partitionIndex);
             if (isAssigned(info)) {
                 applyAssignment(topic, partitionId);
                 if (info.recovering()) {
@@ -233,9 +236,10 @@ final class ReplicaShard implements Shard {
             return;
         }
         TopicInfo topic = context.getImage().topics().get(partitionId.topicId());
-        if (topic != null && isAssigned(context.getImage().findPartition(partitionId))) {
+        PartitionInfo info = context.getImage().findPartition(partitionId);
+        if (topic != null && isAssigned(info)) {
             openReplica(topic, partitionId);
-        } else if (!retainsUnassignedLogs(context.getImage())) {
+        } else if (!retainsUnassignedLogs(context.getImage()) && (info == null || !info.isSearchingLogs())) {
             logs.deleteLogs(partitionId);
         }
     }

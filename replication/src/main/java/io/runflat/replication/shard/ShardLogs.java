@@ -66,6 +66,19 @@ final class ShardLogs {
         return new ReplicaState(shard, directory, store, log != null ? log : store.createLog(partitionId), topic);
     }
 
+    /** Returns the log that {@link #openLog} would open, or null if it would create one. */
+    @Nullable
+    ReplicaState findLog(TopicInfo topic, PartitionId partitionId) {
+        DirectoryId recordedId = topic.partitions().get(partitionId.index()).getDirectoryId(shard.getBrokerId());
+        return findDirectoryWithLog(partitionId, recordedId)
+                .map(directory -> {
+                    LogStore store = directory.getLogStore(shardIndex);
+                    return new ReplicaState(
+                            shard, directory, store, Objects.requireNonNull(store.findLog(partitionId)), topic);
+                })
+                .orElse(null);
+    }
+
     private boolean isRegistered(DirectoryId directoryId) {
         BrokerInfo broker = shard.findBroker(shard.getBrokerId());
         return broker != null && ReplicaCondition.hasDirectory(broker, directoryId);

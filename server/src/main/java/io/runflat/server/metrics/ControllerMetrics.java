@@ -62,10 +62,7 @@ record ControllerMetrics(Controller controller, EventLoop loop) implements Metri
                 BrokerState.class,
                 image.brokers().values().stream().map(ControllerMetrics::getBrokerState));
         List<Integer> awaitedIds = partitions.stream()
-                .flatMap(partition ->
-                        AwaitedReplicas.findAwaitedBrokers(
-                                partition, id -> image.brokers().get(id))
-                                .stream())
+                .flatMap(partition -> AwaitedReplicas.findAwaitedBrokers(partition, image.brokers()).stream())
                 .toList();
         for (BrokerInfo broker : image.brokers().values()) {
             scrape.addValue(

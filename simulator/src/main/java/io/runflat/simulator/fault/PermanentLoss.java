@@ -70,9 +70,7 @@ final class PermanentLoss {
         for (TopicInfo topic : image.topics().values()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
                 PartitionInfo info = topic.partitions().get(index);
-                if (AwaitedReplicas.findAwaitedBrokers(
-                                        info, id -> image.brokers().get(id))
-                                .equals(List.of(broker.getNodeId()))
+                if (AwaitedReplicas.findAwaitedBrokers(info, image.brokers()).equals(List.of(broker.getNodeId()))
                         && cluster.getBrokers().stream()
                                 .allMatch(other -> other.isLost() || other.findShards() != null)) {
                     targets.add(new ElectLeadersRequest.Target(new PartitionId(topic.id(), index), info.leaderEpoch()));

@@ -1,0 +1,170 @@
+package io.runflat.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryId;
+import io.runflat.common.LogPosition;
+import io.runflat.common.PartitionId;
+import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.CreatePartitionsRequest;
+import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.metadata.AwaitedReplicas;
+import io.runflat.metadata.PartitionInfo;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The recovery elections after an accepted loss of metadata. The surviving metadata has one partition on brokers 1 and 2. */
+class LogSearchTest {
+    private final TestCluster cluster = new TestCluster(4);
+    private final PartitionId partitionId = cluster.createPartition("topic", 1, 2);
+    private final PartitionId addedId = new PartitionId(partitionId.topicId(), 1);
+
+    @BeforeEach
+    void acceptLoss() {
+        TestLog backup = new TestLog(cluster.scheduler);
+        backup.committed.addAll(cluster.log.committed);
+        backup.electLeader(MetadataLog.NO_LEADER);
+        IntStream.rangeClosed(1, 4).forEach(id -> cluster.getBroker(id).process.crash());
+        cluster.acceptedLossVersion = 1_000;
+        cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
+        IntStream.rangeClosed(1, 4).forEach(cluster::restartBroker);
+    }
+
+    @Test
+    void unassignedLogWinsAndIsMovedToTheAssignedReplicas() {
+        reportLog(partitionId, 1, LogPosition.EMPTY);
+        reportLog(partitionId, 2, LogPosition.EMPTY);
+        reportLog(partitionId, 3, new LogPosition(2, 99));
+        reportLog(partitionId, 4, new LogPosition(2, 100));
+        completeSearch(1, 2, 3, 4);
+
+        PartitionInfo partition = cluster.getPartition(partitionId);
+        assertThat(partition.leader()).isEqualTo(4);
+        assertThat(partition.replicas()).containsExactly(1, 2, 3, 4);
+        assertThat(partition.minInsyncReplicas()).isEqualTo(2);
+        assertThat(partition.forcedElectionEpoch()).isEqualTo(partition.leaderEpoch());
+        assertThat(partition.getDirectoryId(1)).isEqualTo(DirectoryId.REVOKED);
+
+        cluster.changeIsr(partitionId, 4, 1, 2);
+        assertThat(cluster.sendProposal(partitionId, Action.COMPLETE_REASSIGNMENT, 1, 2))
+                .isEqualTo(ControllerError.NONE);
+        assertThat(cluster.getPartition(partitionId).replicas()).containsExactly(1, 2);
+    }
+
+    @Test
+    void waitsForEveryRegisteredBrokerUntilAnElectionIsForced() {
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        reportLog(partitionId, 2, new LogPosition(0, 6));
+        completeSearch(4);
+        cluster.crashBroker(4);
+        completeSearch(1, 2, 3);
+        cluster.scheduler.runForMs(RecoveryElectionTest.OBSERVATION_MS);
+
+        PartitionInfo partition = cluster.getPartition(partitionId);
+        assertThat(partition.recovering()).isTrue();
+        assertThat(AwaitedReplicas.findAwaitedBrokers(
+                        partition, cluster.getImage().brokers()))
+                .containsExactly(4);
+
+        var target = new ElectLeadersRequest.Target(partitionId, partition.leaderEpoch());
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+    }
+
+    @Test
+    void waitsForEveryShard() {
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        completeSearch(1, 2, 3);
+        reportSearch(4, 0, 2);
+        assertThat(cluster.getPartition(partitionId).recovering()).isTrue();
+
+        reportSearch(4, 1, 2);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(1);
+    }
+
+    @Test
+    void deletedLogsWaitForABrokerWhoseRegistrationWasLost() {
+        reportLog(partitionId, 1, LogPosition.EMPTY);
+        reportLog(partitionId, 2, LogPosition.EMPTY);
+        completeSearch(1, 2, 3, 4);
+        assertThat(cluster.getPartition(partitionId).recovering()).isTrue();
+
+        cluster.waitUntil(cluster.startBroker(5, cluster.createDirectory()).serving::isDone, 5_000);
+        reportLog(partitionId, 5, new LogPosition(2, 100));
+        completeSearch(5);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(5);
+    }
+
+    /** The lost entries include an earlier acceptance, and an admission of a replacement disk. */
+    @Test
+    void highestLogWinsFromAnyDirectoryAndGetsAHigherEpoch() {
+        cluster.restartBroker(2, cluster.createDirectory());
+        int lostEpoch = cluster.getPartition(partitionId).leaderEpoch() + 7;
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        reportLog(partitionId, 2, new LogPosition(lostEpoch, 3));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
+        assertThat(cluster.getPartition(partitionId).leaderEpoch()).isGreaterThan(lostEpoch);
+    }
+
+    @Test
+    void addedPartitionContinuesARetainedLog() {
+        completeSearch(1, 2, 3, 4);
+        addPartition();
+        reportLog(addedId, 4, LogPosition.EMPTY);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.getPartition(addedId).recovering())
+                .as("a search from before the partition existed does not count")
+                .isTrue();
+
+        reportLog(addedId, 2, new LogPosition(0, 100));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(addedId).leader()).isEqualTo(2);
+        assertThat(cluster.getPartition(addedId).targetReplicas()).containsExactly(4, 1);
+    }
+
+    @Test
+    void addedPartitionWithoutARetainedLogStartsEmpty() {
+        addPartition();
+        reportLog(addedId, 4, LogPosition.EMPTY);
+        reportLog(addedId, 1, LogPosition.EMPTY);
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(addedId).leader()).isEqualTo(4);
+        assertThat(cluster.getPartition(addedId).replicas()).containsExactly(4, 1);
+    }
+
+    @Test
+    void newTopicNeedsNoSearch() {
+        assertThat(cluster.getPartition(cluster.createPartition("new", 3, 4)).leader())
+                .isEqualTo(3);
+    }
+
+    private void addPartition() {
+        var extension = new CreatePartitionsRequest.Topic(partitionId.topicId(), 2, List.of(List.of(4, 1)));
+        cluster.send(new CreatePartitionsRequest(List.of(extension), false));
+    }
+
+    private void reportLog(PartitionId id, int brokerId, LogPosition position) {
+        cluster.send(cluster.createAnswer(id, brokerId, position));
+    }
+
+    private void completeSearch(int... brokerIds) {
+        IntStream.of(brokerIds).forEach(brokerId -> reportSearch(brokerId, 0, 1));
+    }
+
+    private void reportSearch(int brokerId, int shardIndex, int shardCount) {
+        var search = new ReportPositionsRequest.Search(cluster.getImage().version(), shardIndex, shardCount);
+        cluster.send(
+                new ReportPositionsRequest(brokerId, cluster.getBroker(brokerId).getEpoch(), List.of(), search));
+        cluster.scheduler.runForMs(100);
+    }
+}

@@ -1,0 +1,95 @@
+package io.runflat.replication;
+
+import static io.runflat.replication.TestRecordFilter.encodeRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.LogPosition;
+import io.runflat.controller.protocol.ReportPositionsRequest;
+import io.runflat.metadata.BrokerOverrides;
+import io.runflat.metadata.BrokerSetting;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Brokers after an accepted loss of metadata. */
+class RetainedLogTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker leader = cluster.getBroker(1);
+
+    @BeforeEach
+    void retainLogs() {
+        cluster.replicas.forEach(brokerId -> cluster.getBroker(brokerId).renewsLease = true);
+        cluster.overrides = new BrokerOverrides(new TreeMap<>(Map.of(
+                BrokerOverrides.CLUSTER_DEFAULT, Map.of(BrokerSetting.RETAIN_UNASSIGNED_LOGS.getName(), "true"))));
+        cluster.publishImage();
+    }
+
+    @Test
+    void unassignedLogAnswersALogSearchEvenIfTheSettingIsRemoved() {
+        cluster.commitValues(1, 2, 3);
+        cluster.waitForCatchUp(3);
+        LogPosition position = cluster.getBroker(3).getLog().getEndPosition();
+        cluster.replicas = List.of(1, 2);
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 2;
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+        stopRetaining();
+        cluster.positionReports.clear();
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(findLastReport(3).answers())
+                .map(ReportPositionsRequest.Answer::position)
+                .containsExactly(position);
+        assertThat(findLastReport(4).answers()).isEmpty();
+        assertThat(findLastReport(4).search().metadataVersion())
+                .isEqualTo(findLastReport(3).search().metadataVersion());
+
+        cluster.electLeader(1, List.of(1));
+        cluster.positionReports.clear();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.positionReports).isEmpty();
+    }
+
+    @Test
+    void retentionWaitsForTheRemovalOfTheSetting() {
+        configureTopic(Map.of("retention.ms", "10000"));
+        cluster.commitValues(1, 2, 3);
+        cluster.scheduler.runForMs(20_000);
+        assertThat(leader.getLog().getStartOffset()).isZero();
+
+        stopRetaining();
+        cluster.scheduler.runForMs(2_000);
+        assertThat(leader.getLog().getStartOffset()).isEqualTo(3);
+    }
+
+    @Test
+    void compactionWaitsForTheRemovalOfTheSetting() {
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.ms", "500"));
+        cluster.commitValues(encodeRecord(0, 1), encodeRecord(0, 2));
+        cluster.scheduler.runForMs(20_000);
+        assertThat(leader.getLog().getRanges().getCompactedEndOffset()).isZero();
+
+        stopRetaining();
+        cluster.waitUntil(() -> leader.getLog().getRanges().getCompactedEndOffset() > 0);
+    }
+
+    private void configureTopic(Map<String, String> settings) {
+        cluster.topicConfig = TopicConfig.create(settings, Map.of());
+        cluster.publishImage();
+    }
+
+    private void stopRetaining() {
+        cluster.overrides = BrokerOverrides.EMPTY;
+        cluster.publishImage();
+    }
+
+    private ReportPositionsRequest findLastReport(int brokerId) {
+        return cluster.positionReports.stream()
+                .filter(report -> report.brokerId() == brokerId)
+                .toList()
+                .getLast();
+    }
+}
