@@ -27,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 class GracefulStopIT {
     private static final String TOPIC = "events";
 
+    /** As in a garbage collection of the producer. */
+    private static final long CLIENT_PAUSE_MS = 800;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
@@ -50,6 +53,7 @@ class GracefulStopIT {
                 input.skipNBytes(input.readInt());
                 stopped = CompletableFuture.supplyAsync(() -> cluster.stopNode(1));
                 assertThat(input.read()).isEqualTo(-1);
+                Thread.sleep(CLIENT_PAUSE_MS);
                 for (byte[] request : requests) {
                     socket.getOutputStream().write(request);
                 }

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
  * batches are forwarded to the leaders, which then recognize the retries. Owned by the connection's loop.
  */
 final class LingeringClose {
-    /** A producer's network thread closes its end after one round trip. */
-    private static final long TIMEOUT_MS = 500;
+    /** A producer closes its end after one round trip, or after a pause of its JVM. The process waits for up to 5 s. */
+    private static final long TIMEOUT_MS = 4_000;
 
     private LingeringClose() {}
 
