@@ -8,6 +8,7 @@ import io.runflat.metadata.TopicInfo;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -156,14 +157,22 @@ class LargeRequestTest {
 
     /** "Aa" and "BB" have the same hash code. The simulated clock stands still while a worker decodes. */
     @Test
-    @ExpectedToFail(value = "colliding-names-occupy-a-worker", withExceptions = AssertionError.class)
     void refusesCollidingTopicNamesBeforeTheirTableGrows() {
+        assertCreationIsRefused(index ->
+                Integer.toBinaryString(1_024 + index).replace("0", "Aa").replace("1", "BB"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "repeated-names-occupy-a-worker", withExceptions = AssertionError.class)
+    void refusesARepeatedTopicNameBeforeItsTableGrows() {
+        assertCreationIsRefused(_ -> "repeated");
+    }
+
+    private void assertCreationIsRefused(IntFunction<String> createName) {
         int nameCount = 1_024;
         var topics = new CreateTopicsRequestData.CreatableTopicCollection(nameCount);
         for (int index = 0; index < nameCount; index++) {
-            String name =
-                    Integer.toBinaryString(nameCount + index).replace("0", "Aa").replace("1", "BB");
-            topics.add(new CreateTopicsRequestData.CreatableTopic().setName(name));
+            topics.add(new CreateTopicsRequestData.CreatableTopic().setName(createName.apply(index)));
         }
 
         client.sendRequest(new CreateTopicsRequestData().setTopics(topics), 7);

@@ -3,7 +3,9 @@ package io.runflat.kafka.network;
 import io.runflat.common.Clock;
 import io.runflat.common.MalformedDataException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +22,28 @@ final class CollisionGuard {
 
     private final @Nullable Clock clock;
     private final long deadlineMs;
-    private final @Nullable Map<Integer, Integer> countsByHash;
+    private final Map<Integer, Integer> countsByHash = new HashMap<>();
+
+    /** Null if a repetition counts as a collision. */
+    private final @Nullable Set<Object> distinctKeys;
+
     private int keyCount;
 
-    private CollisionGuard(@Nullable Clock clock, boolean countsHashes) {
+    private CollisionGuard(@Nullable Clock clock, boolean countsRepetitions) {
         this.clock = clock;
         this.deadlineMs = clock == null ? 0 : clock.getMonotonicMs() + TIMEOUT_MS;
-        this.countsByHash = countsHashes ? new HashMap<>() : null;
+        this.distinctKeys = countsRepetitions ? null : new HashSet<>();
     }
 
     /** Sends a request with many keys to a worker. */
     static CollisionGuard createInline() {
-        return new CollisionGuard(null, false);
+        return new CollisionGuard(null, true);
     }
 
-    /** Refuses repeated keys at once where every string is a key. The timeout catches all other collisions. */
+    /**
+     * Refuses different strings with one hash code at once, and repeated ones where every string is a key. The timeout
+     * catches all other collisions.
+     */
     static CollisionGuard createForWorker(short apiKey, Clock clock) {
         boolean hasOnlyKeys = switch (ApiKeys.forId(apiKey)) {
             case PRODUCE,
@@ -55,9 +64,11 @@ final class CollisionGuard {
         if (clock == null && ++keyCount > MAX_INLINE_KEY_COUNT) {
             throw new SizeLimitException("more than " + MAX_INLINE_KEY_COUNT + " strings and IDs");
         }
-        if (countsByHash != null && countsByHash.merge(key.hashCode(), 1, Integer::sum) > MAX_EQUAL_HASH_COUNT) {
+        if (clock != null
+                && (distinctKeys == null || distinctKeys.add(key))
+                && countsByHash.merge(key.hashCode(), 1, Integer::sum) > MAX_EQUAL_HASH_COUNT) {
             throw new MalformedDataException(
-                    "request repeats a name or ID more than " + MAX_EQUAL_HASH_COUNT + " times");
+                    "request has more than " + MAX_EQUAL_HASH_COUNT + " names or IDs with one hash code");
         }
         return key;
     }

@@ -44,15 +44,16 @@ public final class Workers {
 
     /**
      * @param loopFactory creates a loop with the given thread name
-     * @param maxBulkThreadCount how many batches of the largest decompressed size may be in memory at once
+     * @param maxBulkThreadCount how many batches of the largest decompressed size may be in memory at once, for
+     *     validation and again for lookups
      */
     public Workers(List<EventLoop> shardLoops, Function<String, EventLoop> loopFactory, int maxBulkThreadCount) {
         int shardCount = shardLoops.size();
         for (Kind kind : Kind.values()) {
             int threadCount = switch (kind) {
                 case DECOMPRESSION -> shardCount;
-                case BULK_DECOMPRESSION -> Math.min(Math.ceilDiv(shardCount, 2), maxBulkThreadCount);
-                case REQUEST, LOOKUP, SASL -> Math.ceilDiv(shardCount, 2);
+                case BULK_DECOMPRESSION, LOOKUP -> Math.min(Math.ceilDiv(shardCount, 2), maxBulkThreadCount);
+                case REQUEST, SASL -> Math.ceilDiv(shardCount, 2);
             };
             String prefix = kind.name().toLowerCase(Locale.ROOT).replace('_', '-') + "-";
             List<EventLoop> loops = IntStream.range(0, threadCount)
