@@ -10,4 +10,4 @@
 
 **Test.** `QuotaTest`: `newConsumerConnectionsShareTheRate`, `newProducerConnectionWaitsForTheDeficit`, `closingAConnectionDoesNotEndItsMute`.
 
-**Cost.** A new producer connection times out while the deficit exceeds its request timeout. `acks=0` requests of a closed connection above its quota are dropped if half of the request pool is in use.
+**Cost.** It caused [two regressions](bug-quota-delays-and-drops-produce-requests.md).

@@ -20,5 +20,5 @@
 | An expired producer is refused twice | `LateRetryTest` | The refusals detect a batch that overtook its predecessor |
 | A follower that cannot catch up gets no substitute | `SubstitutePolicyTest` | Its broker and directory count as healthy |
 | Substitutes exceed the replica limit, and followers `group.memory.bytes` | `ClusterCapacityTest`, `MemoryLimitTest` | A refusal would cost the partition a copy |
-| Deleting a credential ends no session, and restores the bootstrap password | `SaslTest` | Credentials are checked only at login, and a deletion leaves no record |
-| Colliding topic names occupy a request worker | `LargeRequestTest` | Only the decoding timeout covers APIs whose strings are not all keys |
+| Deleting a credential restores the bootstrap password | `SaslTest` | A deletion leaves no record |
+| A name that is repeated over 1,000 times occupies a request worker | `LargeRequestTest` | In some APIs the reader [cannot tell a key from a setting](bug-colliding-names-occupy-a-worker.md) |

@@ -46,6 +46,7 @@ class SecurityControlTest {
                         .deletedAcls())
                 .containsExactly(createAcl("deleted"));
         cluster.send(new AlterCredentialsRequest(List.of(List.of(new MetadataRecord.Credential(USER, CREDENTIAL)))));
+        long creationVersion = cluster.getImage().version();
         cluster.send(new AlterQuotasRequest(List.of(List.of(new MetadataRecord.Quota(QUOTA, 1_000L))), false));
 
         cluster.log.getMember(SECOND_CONTROLLER).installSnapshotOf(cluster.log.getMember(FIRST_CONTROLLER));
@@ -55,7 +56,9 @@ class SecurityControlTest {
         SecurityImage restored =
                 cluster.getController(SECOND_CONTROLLER).getImage().security();
         assertThat(restored.acls().getAcls()).containsExactly(createAcl("kept"));
-        assertThat(restored.credentials().get(USER)).usingRecursiveComparison().isEqualTo(CREDENTIAL);
+        assertThat(restored.credentials().get(USER))
+                .usingRecursiveComparison()
+                .isEqualTo(CREDENTIAL.withCreationVersion(creationVersion));
         assertThat(restored.quotas()).isEqualTo(Map.of(QUOTA, 1_000L));
     }
 
@@ -97,6 +100,24 @@ class SecurityControlTest {
         assertThat(alterCredentials(second)).containsExactly(0L, 1L);
         assertThat(alterCredentials(first)).containsExactly(2L, 1L);
         assertThat(alterCredentials(first, second)).containsExactly(3L, 3L);
+    }
+
+    @Test
+    void onlyADeletionChangesTheCreationVersionOfACredential() {
+        var upsertion = new MetadataRecord.Credential(USER, CREDENTIAL);
+        alterCredentials(upsertion);
+        long firstVersion = getCreationVersion();
+
+        alterCredentials(upsertion);
+        assertThat(getCreationVersion()).isEqualTo(firstVersion);
+
+        alterCredentials(new MetadataRecord.Credential(USER, null));
+        alterCredentials(upsertion);
+        assertThat(getCreationVersion()).isGreaterThan(firstVersion);
+    }
+
+    private long getCreationVersion() {
+        return cluster.getImage().security().credentials().get(USER).creationVersion();
     }
 
     /** Returns the revisions of all credentials. */

@@ -38,6 +38,7 @@ import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ByteQuotas;
 import io.runflat.kafka.security.ClientSecurity;
 import io.runflat.kafka.security.ClientSession;
+import io.runflat.kafka.security.ParameterForms;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import io.runflat.storage.DataDirectory;
@@ -52,7 +53,7 @@ import org.slf4j.LoggerFactory;
 /** Serves the Kafka protocol on channels that the broker's listeners accept. Thread-safe. */
 public final class KafkaServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
-    /** Each bulk worker can hold one decompressed Snappy block of the largest size. */
+    /** Each bulk worker and each lookup worker can hold one decompressed Snappy block of the largest size. */
     private static final long HEAP_BYTES_PER_BULK_WORKER = 8L * RecordReader.MAX_DECOMPRESSED_BYTES;
 
     private final Shards shards;
@@ -106,7 +107,8 @@ public final class KafkaServer implements AutoCloseable {
                 config.security(),
                 shards::getImage,
                 environment.nonceRandom(),
-                new ByteQuotas(environment.heapBytes()));
+                new ByteQuotas(environment.heapBytes()),
+                new ParameterForms());
         this.producerIds = new ProducerIdApi(config.brokerId(), shards, controller);
         ControllerChannel adminChannel = new ClientControllerChannel(controller);
         List<ApiFamily> apis = List.of(
@@ -175,7 +177,7 @@ public final class KafkaServer implements AutoCloseable {
         }
     }
 
-    /** Ends all current and future connections. Completes, within a second, once the batches in transit are processed. */
+    /** Ends all current and future connections. Completes, within 4 s, once the batches in transit are processed. */
     public CompletableFuture<Void> drainConnections() {
         draining = true;
         return CompletableFuture.allOf(channels.stream()

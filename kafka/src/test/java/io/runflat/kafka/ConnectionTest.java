@@ -30,7 +30,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionTest {
     @AutoClose
@@ -281,7 +280,6 @@ class ConnectionTest {
     }
 
     @Test
-    @ExpectedToFail("validation-queue-pins-read-buffer")
     void produceThatWaitsForAWorkerIsChargedForItsReadBuffer() {
         broker.decompressionLoop.setStalled(true);
         byte[] frame = client.encodeRequest(createProduce(topic, createBatch("gzip", 1 << 20, 1000)), 12);

@@ -11,6 +11,7 @@ import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.QuotaKey.Match;
 import io.runflat.metadata.security.QuotaKey.Selector;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuotaTest {
     private static final int BYTES_PER_SECOND = 100_000;
@@ -140,6 +140,43 @@ class QuotaTest {
     }
 
     @Test
+    void closedConnectionKeepsItsRequestsWhileOthersUseTheRequestMemory() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient other = broker.connectClient();
+        byte[] frame = other.encodeRequest(createProduce(topic, createBatch(3 << 20)), 12);
+        other.sendBytes(Arrays.copyOf(frame, frame.length - 1));
+
+        produceWithoutAcksAndClose(3);
+
+        broker.scheduler.runForMs(6_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(3);
+    }
+
+    @Test
+    void closedConnectionsRetainHalfOfTheRequestMemory() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+
+        produceWithoutAcksAndClose(8);
+        produceWithoutAcksAndClose(2);
+        broker.scheduler.runForMs(40_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(8);
+
+        produceWithoutAcksAndClose(2);
+        broker.scheduler.runForMs(3_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(10);
+    }
+
+    private void produceWithoutAcksAndClose(int requestCount) {
+        TestClient client = broker.connectClient();
+        for (int i = 0; i < requestCount; i++) {
+            client.sendWithoutResponse(
+                    createProduce(topic, createBatch(3 * BYTES_PER_SECOND)).setAcks((short) 0), 12);
+        }
+        client.channel.finishAndReleaseAll();
+        broker.scheduler.runForMs(10);
+    }
+
+    @Test
     void closedConnectionsPassTheQuotaOneAtATime() {
         setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
         for (int i = 0; i < 5; i++) {
@@ -156,7 +193,6 @@ class QuotaTest {
     }
 
     @Test
-    @ExpectedToFail("first-produce-outwaits-request-timeout")
     void newProducerConnectionIsAnsweredWithinItsRequestTimeout() {
         setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
         produceBytes(broker.connectClient(), 5 * BYTES_PER_SECOND);
@@ -167,6 +203,24 @@ class QuotaTest {
         client.receiveResponse(ProduceResponseData.class);
 
         assertThat(isAnswered).isTrue();
+    }
+
+    @Test
+    void overdueRequestsOfNewConnectionsShareTheRate() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND / 10);
+        produceBytes(broker.connectClient(), 9 * BYTES_PER_SECOND);
+        for (int i = 0; i < 10; i++) {
+            broker.connectClient().sendRequest(createProduce(topic, createBatch(BYTES_PER_SECOND)), 12);
+        }
+
+        broker.scheduler.runForMs(14_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(1);
+        broker.scheduler.runForMs(2_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(2);
+        broker.scheduler.runForMs(20_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(4);
+        broker.scheduler.runForMs(55_000);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(11);
     }
 
     private void setQuota(Match userMatch, Match clientMatch, QuotaKey.Type type, long bytesPerSecond) {

@@ -6,19 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.kafka.security.ScramKeys;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.SecurityState;
+import io.runflat.metadata.security.AclSet;
 import io.runflat.metadata.security.QuotaKey;
 import io.runflat.metadata.security.ScramCredential;
 import io.runflat.metadata.security.ScramMechanism;
+import io.runflat.metadata.security.SecurityImage;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -29,6 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -188,17 +194,9 @@ class SaslTest {
     }
 
     @Test
-    @ExpectedToFail("quota-mute-expires-session")
     void muteDoesNotExpireARequestThatArrivedInTime() {
         try (TestBroker expiring = createBroker(1_000)) {
-            SecurityState state = new SecurityState();
-            state.setQuota(
-                    new QuotaKey(
-                            QuotaKey.Selector.create(QuotaKey.Match.DEFAULT, ""),
-                            QuotaKey.Selector.create(QuotaKey.Match.OMITTED, ""),
-                            QuotaKey.Type.PRODUCER_BYTE_RATE),
-                    1_000L);
-            expiring.securityImage = state.createImage();
+            setProducerQuota(expiring, 1_000);
             var request = TestRequests.createProduce(expiring.createTopic("events", 1), TestBatches.createBatch(3_000));
             TestClient producer = expiring.connectClient();
             logIn(producer, "admin");
@@ -209,6 +207,87 @@ class SaslTest {
             assertThat(producer.isClosedWithin(2_500)).isFalse();
             expiring.scheduler.runForMs(5_000);
         }
+    }
+
+    @Test
+    void mutesDoNotExtendASessionWithoutLimit() {
+        try (TestBroker expiring = createBroker(1_000)) {
+            setProducerQuota(expiring, 500_000);
+            var topic = expiring.createTopic("events", 1);
+            TestClient producer = expiring.connectClient();
+            logIn(producer, "admin");
+
+            for (int i = 0; i < 40 && producer.channel.isOpen(); i++) {
+                producer.sendRequest(TestRequests.createProduce(topic, TestBatches.createBatch(1_000_000)), 12);
+                expiring.scheduler.runForMs(1_500);
+                expiring.getPartition(topic, 0).commitBatches();
+                expiring.scheduler.runForMs(400);
+            }
+
+            assertThat(producer.isClosedWithin(10_000)).isTrue();
+            assertThat(expiring.getPartition(topic, 0).batches).hasSizeBetween(33, 36);
+        }
+    }
+
+    @Test
+    void loginDoesNotScanTheCredentials() {
+        AtomicInteger scanCount = new AtomicInteger();
+        var credentials = new TreeMap<ScramCredential.Key, ScramCredential>() {
+            @Override
+            public Set<Map.Entry<ScramCredential.Key, ScramCredential>> entrySet() {
+                scanCount.incrementAndGet();
+                return super.entrySet();
+            }
+        };
+        storeCredential("alice");
+        credentials.putAll(broker.securityImage.credentials());
+        broker.securityImage = new SecurityImage(AclSet.EMPTY, credentials, new TreeMap<>());
+
+        List.of("alice", "nobody", "admin").forEach(this::requestScramParameters);
+
+        assertThat(scanCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void idleSessionEndsIfItsCredentialWasRecreatedButNotIfItWasReplaced(long creationVersion, boolean expectsClose)
+            throws GeneralSecurityException {
+        var key = new ScramCredential.Key("alice", ScramMechanism.SHA_256);
+        SecurityState state = new SecurityState();
+        state.setCredential(key, createCredential(key.mechanism(), "initial").withCreationVersion(1L));
+        broker.securityImage = state.createImage();
+        logIn(client, "alice");
+
+        state.setCredential(key, createCredential(key.mechanism(), "changed").withCreationVersion(creationVersion));
+        broker.securityImage = state.createImage();
+        client.sendRequest(METADATA, 12);
+
+        assertThat(client.isClosedWithin(100)).isEqualTo(expectsClose);
+    }
+
+    @Test
+    void waitingFetchGetsNoRecordsAfterTheDeletionOfItsCredential() throws GeneralSecurityException {
+        var topic = broker.createTopic("events", 1);
+        var key = new ScramCredential.Key("admin", ScramMechanism.SHA_256);
+        SecurityState state = new SecurityState();
+        state.setCredential(key, createCredential(key.mechanism(), "initial"));
+        broker.securityImage = state.createImage();
+        logIn(client, "admin");
+        client.sendRequest(
+                TestRequests.createFetch(topic, TestRequests.createPosition(0, 0))
+                        .setMinBytes(1)
+                        .setMaxWaitMs(10_000),
+                12);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        state.setCredential(key, null);
+        broker.securityImage = state.createImage();
+        broker.getPartition(topic, 0).addBatch(TestBatches.createBatch(100));
+
+        assertThat(TestRequests.listPartitions(client.receiveResponse(FetchResponseData.class))
+                        .getFirst()
+                        .errorCode())
+                .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     }
 
     @Test
@@ -249,7 +328,6 @@ class SaslTest {
     }
 
     @Test
-    @ExpectedToFail(value = "deleted-credential-keeps-connections", withExceptions = AssertionError.class)
     void deletionOfACredentialEndsItsSessions() throws GeneralSecurityException {
         SecurityState state = new SecurityState();
         state.setCredential(
@@ -273,6 +351,17 @@ class SaslTest {
         broker.securityImage = new SecurityState().createImage();
 
         assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+    }
+
+    private static void setProducerQuota(TestBroker target, long bytesPerSecond) {
+        SecurityState state = new SecurityState();
+        state.setQuota(
+                new QuotaKey(
+                        QuotaKey.Selector.create(QuotaKey.Match.DEFAULT, ""),
+                        QuotaKey.Selector.create(QuotaKey.Match.OMITTED, ""),
+                        QuotaKey.Type.PRODUCER_BYTE_RATE),
+                bytesPerSecond);
+        target.securityImage = state.createImage();
     }
 
     private static ScramCredential createCredential(ScramMechanism mechanism, String password)

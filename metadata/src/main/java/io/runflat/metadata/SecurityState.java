@@ -75,6 +75,10 @@ public final class SecurityState {
         return Collections.unmodifiableSortedSet(acls);
     }
 
+    public @Nullable ScramCredential findCredential(ScramCredential.Key key) {
+        return credentials.get(key);
+    }
+
     /** Returns the user's credential with the highest revision. */
     public Optional<ScramCredential> findNewestCredential(String user) {
         return Arrays.stream(ScramMechanism.values())

@@ -97,13 +97,19 @@ public final class SecurityControl {
     /** PLAIN checks a user's newest credential. Those of one request are equally new. */
     private MetadataRecord.Credential assignRevision(MetadataRecord.Credential change) {
         ScramCredential credential = change.credential();
-        return credential == null
-                ? change
-                : new MetadataRecord.Credential(
-                        change.key(),
-                        state.findNewestCredential(change.key().user())
-                                .map(credential::withRevisionAfter)
-                                .orElse(credential));
+        if (credential == null) {
+            return change;
+        }
+        ScramCredential replaced = state.findCredential(change.key());
+        return new MetadataRecord.Credential(
+                change.key(),
+                state.findNewestCredential(change.key().user())
+                        .map(credential::withRevisionAfter)
+                        .orElse(credential)
+                        .withCreationVersion(
+                                replaced == null
+                                        ? Long.valueOf(writer.getAppendedVersion() + 1)
+                                        : replaced.creationVersion()));
     }
 
     public Outcome.Response alterQuotas(AlterQuotasRequest request, ClusterCapacity capacity) {

@@ -110,8 +110,7 @@ final class ConnectionFetcher {
         // A response within one second of the quota keeps each pause short.
         long quota = connection.getSession().getQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, request.getClientId());
         data.setMaxBytes((int) Math.min(data.maxBytes(), quota));
-        boolean isThrottled =
-                connection.getSession().muteFirstRequest(QuotaKey.Type.CONSUMER_BYTE_RATE, request.getClientId());
+        boolean isThrottled = connection.getSession().muteFirstFetch(request.getClientId());
         FetchResponseBuilder response = new FetchResponseBuilder(request, brokerId, shards, sessionId, incremental);
         startOperation(new FetchOperation(data, current, response, connection, responseMemory, isThrottled), data);
     }

@@ -41,6 +41,7 @@ public final class ClientMemory {
 
     private final Map<Pool, MemoryBudget> budgets = new EnumMap<>(Pool.class);
     private final AtomicLong heldBatchBytes = new AtomicLong();
+    private final AtomicLong closedConnectionBytes = new AtomicLong();
 
     public ClientMemory(ToLongFunction<Pool> getLimitBytes) {
         for (Pool pool : Pool.values()) {
@@ -65,5 +66,10 @@ public final class ClientMemory {
     /** The part of {@link Pool#REQUESTS} that is in a {@link HeldBatchMemory}. */
     AtomicLong getHeldBatchBytes() {
         return heldBatchBytes;
+    }
+
+    /** The part of {@link Pool#REQUESTS} that closed connections retain while they wait for their quota. */
+    AtomicLong getClosedConnectionBytes() {
+        return closedConnectionBytes;
     }
 }

@@ -74,7 +74,8 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         this.responses = new ResponseQueue(connection, this::onResponsesWritten, this::onResponseSent);
         this.readAdmission = new ReadAdmission(limits.memory(), connection.getHeldBatches());
         this.timeouts = new ConnectionTimeouts(limits, loop.getClock());
-        this.dispatcher = new RequestDispatcher(connection, registry, responses, this::resumeDispatching);
+        this.dispatcher =
+                new RequestDispatcher(connection, registry, responses, frames::getQueuedBytes, this::resumeDispatching);
         this.metadataPrompt = new MetadataPrompt(connection, responses);
         connection.setCloseListener(this::releaseResources);
     }
@@ -308,7 +309,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         Stream.of(timeoutCheck, authenticationCheck, unmuteTask)
                 .filter(Objects::nonNull)
                 .forEach(ScheduledTask::cancel);
-        dispatcher.discardPendingFrame();
+        dispatcher.releaseResources();
         frames.releaseBuffers();
         readAdmission.releaseOvercommit();
         responses.scheduleWrite();

@@ -54,6 +54,9 @@ final class RequestDecoder {
             throw new MalformedDataException(
                     api.key().name + " follows the end of the SASL session; see connections.max.reauth.ms");
         }
+        if (api.requiresAuthentication() && session.isRevoked()) {
+            throw new MalformedDataException(api.key().name + " follows the deletion of the session's credential");
+        }
         if (api.key() != ApiKeys.PRODUCE && frame.readableBytes() > RequestReader.MAX_CONTROL_REQUEST_BYTES) {
             throw new MalformedDataException(api.key().name + " request size " + frame.readableBytes() + " exceeds "
                     + RequestReader.MAX_CONTROL_REQUEST_BYTES);

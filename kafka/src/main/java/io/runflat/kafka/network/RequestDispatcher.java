@@ -6,6 +6,7 @@ import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.network.RequestDecoder.DecodedRequest;
 import io.runflat.metadata.security.QuotaKey;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class RequestDispatcher {
     private final ConnectionLimits limits;
     private final ResponseQueue responses;
     private final Runnable resumeListener;
+    private final LongSupplier queuedInputBytes;
     private final MemoryWait heapWait = new MemoryWait();
 
     /**
@@ -38,13 +40,21 @@ final class RequestDispatcher {
     /** Whether a worker or a timer will resume the dispatcher. */
     private boolean suspended;
 
+    /** This connection's part of {@link ClientMemory#getClosedConnectionBytes}. */
+    private long retainedBytes;
+
     /** {@code resumeListener} runs when a wait for a worker or a timer has ended. */
     RequestDispatcher(
-            ClientConnection connection, ApiRegistry registry, ResponseQueue responses, Runnable resumeListener) {
+            ClientConnection connection,
+            ApiRegistry registry,
+            ResponseQueue responses,
+            LongSupplier queuedInputBytes,
+            Runnable resumeListener) {
         this.connection = connection;
         this.registry = registry;
         this.limits = connection.getLimits();
         this.responses = responses;
+        this.queuedInputBytes = queuedInputBytes;
         this.resumeListener = resumeListener;
     }
 
@@ -127,12 +137,13 @@ final class RequestDispatcher {
      * Each worker decodes one request at a time and only while the pool is not exhausted, which bounds the uncharged
      * heap.
      */
-    private void decodeOnWorker(ByteBuf frame, RequestClass requestClass) {
+    private void decodeOnWorker(ByteBuf receivedFrame, RequestClass requestClass) {
         MemoryBudget budget = limits.getBudget(requestClass.getHeapPool());
         if (budget.isExhausted()) {
             waitForHeap(requestClass);
             return;
         }
+        ByteBuf frame = RequestFrameDecoder.compactBuffer(receivedFrame);
         pendingFrame = null;
         suspended = true;
         connection.getWorkerFlow().execute(() -> {
@@ -199,7 +210,8 @@ final class RequestDispatcher {
             connection.releaseFrame(frame);
             return;
         }
-        if (decoded.body() instanceof ProduceRequestData produce && mustWaitForQuota(produce, decoded)) {
+        if (decoded.body() instanceof ProduceRequestData produce
+                && mustWaitForQuota(produce, decoded, frame.readableBytes())) {
             heap.releaseBytes();
             pendingFrame = frame;
             resumeListener.run();
@@ -223,7 +235,7 @@ final class RequestDispatcher {
         }
     }
 
-    private boolean mustWaitForQuota(ProduceRequestData produce, DecodedRequest decoded) {
+    private boolean mustWaitForQuota(ProduceRequestData produce, DecodedRequest decoded, int sizeBytes) {
         if (produce.acks() == 0) {
             connection.recordProduceWithoutAcks();
         }
@@ -231,13 +243,19 @@ final class RequestDispatcher {
         // Closed connections accumulate during a deficit, so they must not all pass at its end.
         return connection.isDraining()
                 ? connection.getSession().muteOnDeficit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId)
-                : connection.getSession().muteFirstRequest(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
+                : connection
+                        .getSession()
+                        .muteFirstProduce(
+                                clientId, sizeBytes, produce.acks() == 0 ? Integer.MAX_VALUE : produce.timeoutMs());
     }
 
     /** Closing does not end a mute. Only a producer with acks=0 relies on its remaining requests, so only those are kept. */
     private void waitForQuotaAfterClose() {
         MemoryBudget budget = limits.getBudget(ClientMemory.Pool.REQUESTS);
-        if (connection.hasProducedWithoutAcks() && budget.getUsedBytes() < budget.getLimitBytes() / 2) {
+        boolean isRetained =
+                retainedBytes > 0 || limits.memory().getClosedConnectionBytes().get() < budget.getLimitBytes() / 2;
+        if (connection.hasProducedWithoutAcks() && isRetained) {
+            setRetainedBytes(getPendingBytes() + queuedInputBytes.getAsLong());
             suspended = true;
             connection
                     .getShard()
@@ -248,12 +266,22 @@ final class RequestDispatcher {
         }
     }
 
+    private void setRetainedBytes(long byteCount) {
+        limits.memory().getClosedConnectionBytes().addAndGet(byteCount - retainedBytes);
+        retainedBytes = byteCount;
+    }
+
     private void resume() {
         suspended = false;
         resumeListener.run();
     }
 
-    void discardPendingFrame() {
+    void releaseResources() {
+        discardPendingFrame();
+        setRetainedBytes(0);
+    }
+
+    private void discardPendingFrame() {
         if (pendingFrame != null) {
             connection.releaseFrame(pendingFrame);
             pendingFrame = null;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The decoder charges all that it holds to the budget. The caller takes over the charge for a returned frame's
  * readable bytes.
  */
-final class RequestFrameDecoder {
+public final class RequestFrameDecoder {
     /** API key, version, correlation ID and the length of the client ID. */
     static final int MIN_FRAME_BYTES = 10;
 
@@ -93,13 +93,18 @@ final class RequestFrameDecoder {
      * charged.
      */
     static ByteBuf compactBuffer(ByteBuf buffer) {
-        int length = buffer.readableBytes();
-        if (Objects.requireNonNullElse(buffer.unwrap(), buffer).capacity() <= 2L * length + MAX_UNUSED_BYTES) {
+        if (!pinsLargerBuffer(buffer)) {
             return buffer;
         }
+        int length = buffer.readableBytes();
         ByteBuf copy = buffer.alloc().directBuffer(length, length).writeBytes(buffer);
         buffer.release();
         return copy;
+    }
+
+    public static boolean pinsLargerBuffer(ByteBuf buffer) {
+        return Objects.requireNonNullElse(buffer.unwrap(), buffer).capacity()
+                > 2L * buffer.readableBytes() + MAX_UNUSED_BYTES;
     }
 
     void releaseBuffers() {

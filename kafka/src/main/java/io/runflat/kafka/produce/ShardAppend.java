@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordStage;
+import io.runflat.kafka.network.RequestFrameDecoder;
 import io.runflat.kafka.record.BatchValidator;
 import io.runflat.kafka.record.DecompressionLimitException;
 import io.runflat.kafka.record.RecordComparison;
@@ -53,6 +54,9 @@ final class ShardAppend {
     private int committedBytes;
     private long appendTimeNanos;
 
+    /** Whether the batches are copies, which leave the frame free. */
+    private boolean detached;
+
     ShardAppend(ProduceOperation operation, ValidationQueue queue) {
         this.operation = operation;
         this.queue = queue;
@@ -72,6 +76,19 @@ final class ShardAppend {
 
     boolean isEmpty() {
         return batches.isEmpty();
+    }
+
+    /** Called before a wait. A small frame would pin its whole read buffer, of which only the frame is charged. */
+    void detachFromReadBuffer() {
+        detached = RequestFrameDecoder.pinsLargerBuffer(batches.getFirst().range.frame());
+        if (detached) {
+            for (Batch batch : batches) {
+                BatchRange source = batch.range;
+                ByteBuf copy = operation.getHeldBatches().copyBatch(source.frame(), source.index(), source.length());
+                batch.range = new BatchRange(copy, 0, source.length());
+            }
+            operation.onPartAppended();
+        }
     }
 
     /** Validates up to the byte limit of an event loop, and returns whether all batches are validated. */
@@ -129,7 +146,11 @@ final class ShardAppend {
         if (appendedCount < batches.size()) {
             return false;
         }
-        operation.onPartAppended();
+        if (detached) {
+            batches.forEach(batch -> operation.getHeldBatches().releaseCopy(batch.range.frame()));
+        } else {
+            operation.onPartAppended();
+        }
         return true;
     }
 
@@ -147,7 +168,7 @@ final class ShardAppend {
     private final class Batch implements AppendCallback {
         private final PartitionId partitionId;
         private final TopicConfig config;
-        private final BatchRange range;
+        private BatchRange range;
         private final UnresolvedRefusals.@Nullable Refusal earlierRefusal;
         private final PartitionProduceResponse response;
         private ApiError validationError = ApiError.NONE;

@@ -53,6 +53,7 @@ final class ValidationQueue {
             checkState(append.appendSlice(), "a request that is validated inline has more than one slice");
             return;
         }
+        append.detachFromReadBuffer();
         appends.add(append);
         if (appends.size() == 1) {
             validateFirst();

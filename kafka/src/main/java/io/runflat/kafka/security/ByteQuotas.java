@@ -20,7 +20,10 @@ public final class ByteQuotas {
     /** Identifies a bucket. {@code user} and {@code clientId} are empty if {@code key} omits them. */
     record Limit(QuotaKey key, String user, String clientId, long bytesPerSecond) {}
 
-    private final ConcurrentHashMap<Limit, TokenBucket> buckets = new ConcurrentHashMap<>();
+    /** {@code overdueBytes} counts the requests of {@link #tryAdmitOverdueRequest}, which are in {@code allBytes} too. */
+    private record Buckets(TokenBucket allBytes, TokenBucket overdueBytes) {}
+
+    private final ConcurrentHashMap<Limit, Buckets> buckets = new ConcurrentHashMap<>();
 
     private final long maxBucketCount;
     private volatile long nextCleanupNanos = Long.MIN_VALUE;
@@ -55,17 +58,29 @@ public final class ByteQuotas {
 
     /** Returns how long the client must pause to be within {@code limit} again. */
     long chargeBytes(Limit limit, int byteCount, long nowNanos) {
+        return getBuckets(limit, nowNanos).allBytes().consumeTokens(byteCount, nowNanos);
+    }
 
+    /**
+     * Returns 0 if a request that would time out may pass the deficit, or else the time until the next one may. Such requests
+     * together get at most the rate of {@code limit}, so they do not increase the deficit in the long run.
+     */
+    long tryAdmitOverdueRequest(Limit limit, int byteCount, long nowNanos) {
+        TokenBucket bucket = getBuckets(limit, nowNanos).overdueBytes();
+        return bucket.tryConsumeTokens(byteCount, nowNanos) ? 0 : Math.max(bucket.getWaitNanos(nowNanos), 1);
+    }
+
+    private Buckets getBuckets(Limit limit, long nowNanos) {
         if (nowNanos >= nextCleanupNanos) {
             nextCleanupNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
-            buckets.values().removeIf(bucket -> bucket.isFull(nowNanos));
+            buckets.values().removeIf(pair -> pair.allBytes().isFull(nowNanos));
         }
         Limit key = buckets.size() < maxBucketCount || buckets.containsKey(limit)
                 ? limit
                 : new Limit(limit.key(), limit.user(), "", limit.bytesPerSecond());
         // A client that was idle may use one second of its rate at once.
         double rate = (double) limit.bytesPerSecond();
-        return buckets.computeIfAbsent(key, _ -> new TokenBucket(rate, rate, nowNanos))
-                .consumeTokens(byteCount, nowNanos);
+        return buckets.computeIfAbsent(
+                key, _ -> new Buckets(new TokenBucket(rate, rate, nowNanos), new TokenBucket(rate, rate, nowNanos)));
     }
 }

@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param nonceRandom thread-safe
  */
 public record ClientSecurity(
-        SecurityConfig config, Supplier<ClusterImage> images, RandomGenerator nonceRandom, ByteQuotas quotas) {
+        SecurityConfig config,
+        Supplier<ClusterImage> images,
+        RandomGenerator nonceRandom,
+        ByteQuotas quotas,
+        ParameterForms parameterForms) {
     public static final String ANONYMOUS = Acl.USER_PREFIX + "ANONYMOUS";
 
     /** The channel's TLS handshake, if any, is complete. Returns null if its certificate maps to no principal. */

@@ -28,6 +28,9 @@ public final class ClientSession {
 
     private static final long NOT_MUTED = Long.MIN_VALUE;
 
+    /** Has a version of its own, so that no permission that was checked against an image still counts. */
+    private static final AclSet NO_ACLS = new AclSet(List.of());
+
     private final ClientSecurity security;
     private final List<String> saslMechanisms;
     private final String host;
@@ -36,10 +39,14 @@ public final class ClientSession {
 
     private @Nullable SaslExchange exchange;
     private boolean usesRawTokens;
-    private long loginTimeMs;
+    private volatile @Nullable Login login;
+    private volatile @Nullable SessionExpiry expiry;
     private volatile @Nullable String principal;
     private boolean hasProduced;
     private boolean hasFetched;
+
+    /** When the deficit that the first Produce request found on its arrival is repaid. */
+    private long firstProduceDueNanos = NOT_MUTED;
 
     ClientSession(ClientSecurity security, List<String> saslMechanisms, String host, Clock clock) {
         this.security = security;
@@ -66,8 +73,14 @@ public final class ClientSession {
 
     /** Returns whether {@code connections.max.reauth.ms} has passed since the last SASL login. */
     public boolean hasExpired() {
-        long lifetimeMs = getLimits().sessionLifetimeMs();
-        return lifetimeMs > 0 && !saslMechanisms.isEmpty() && clock.getMonotonicMs() - loginTimeMs > lifetimeMs;
+        SessionExpiry current = expiry;
+        return current != null && current.hasExpired();
+    }
+
+    /** Returns whether the credential of the last SASL login was deleted. */
+    public boolean isRevoked() {
+        Login current = login;
+        return current != null && current.isRevoked(security.images().get().security());
     }
 
     /** After SaslHandshake version 0, tokens travel in frames without a Kafka header. */
@@ -98,7 +111,7 @@ public final class ClientSession {
         }
         return () -> current.evaluateToken(
                 new String(token, UTF_8),
-                new Credentials(security.images().get(), security.config().bootstrapUser()));
+                new Credentials(security.images().get(), security.config().bootstrapUser(), security.parameterForms()));
     }
 
     public SaslStep completeStep(SaslStep step) {
@@ -107,17 +120,22 @@ public final class ClientSession {
 
     /** Requests in flight were authorized for the first principal, so a connection never changes it. */
     private SaslStep completeLogin(SaslStep.Success success) {
-        String newPrincipal = Acl.USER_PREFIX + success.user();
+        String newPrincipal = Acl.USER_PREFIX + success.getUser();
         if (principal != null && !principal.equals(newPrincipal)) {
             return new SaslStep.Failure("the connection of " + principal + " authenticated again as " + newPrincipal);
         }
         exchange = null;
-        loginTimeMs = clock.getMonotonicMs();
+        login = success.login();
+        long lifetimeMs = getLimits().sessionLifetimeMs();
+        expiry = lifetimeMs > 0 ? new SessionExpiry(lifetimeMs, clock) : null;
         setPrincipal(newPrincipal);
         return success;
     }
 
     public Permissions getPermissions() {
+        if (isRevoked()) {
+            return new Permissions(NO_ACLS, getPrincipal(), host, /* allowIfNoAcl= */ false);
+        }
         AclSet acls = security.images().get().security().acls();
         SecurityConfig config = security.config();
         return !config.isAuthorizing(acls) || config.superUsers().contains(getPrincipal())
@@ -138,16 +156,36 @@ public final class ClientSession {
     }
 
     /**
-     * Returns whether the request is the connection's first of {@code type} while its quota has a deficit, and then mutes the
+     * Returns whether the request is the connection's first Fetch while its quota has a deficit, and then mutes the
      * connection until that is repaid. Later requests follow a mute for their predecessor, so a new connection gains
      * nothing. Waiting for a balance of zero instead would let the other connections starve it. Only on the connection's loop.
      */
-    public boolean muteFirstRequest(QuotaKey.Type type, String clientId) {
-        boolean isProduce = type == QuotaKey.Type.PRODUCER_BYTE_RATE;
-        boolean isFirst = isProduce ? !hasProduced : !hasFetched;
-        hasProduced |= isProduce;
-        hasFetched |= !isProduce;
-        return isFirst && muteOnDeficit(type, clientId);
+    public boolean muteFirstFetch(String clientId) {
+        boolean isFirst = !hasFetched;
+        hasFetched = true;
+        return isFirst && muteOnDeficit(QuotaKey.Type.CONSUMER_BYTE_RATE, clientId);
+    }
+
+    /**
+     * Like {@link #muteFirstFetch}, but the request waits without a response, and calls this again after each mute. After
+     * half of its {@code timeoutMs} it may pass the deficit; see {@link ByteQuotas#tryAdmitOverdueRequest}.
+     */
+    public boolean muteFirstProduce(String clientId, int byteCount, int timeoutMs) {
+        ByteQuotas.Limit limit = hasProduced ? null : findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
+        long waitNanos = 0;
+        if (limit != null) {
+            long nowNanos = clock.getMonotonicNanos();
+            if (firstProduceDueNanos == NOT_MUTED) {
+                firstProduceDueNanos = nowNanos + chargeBytes(limit, 0, nowNanos);
+                waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(timeoutMs / 2, 1));
+            } else if (nowNanos < firstProduceDueNanos) {
+                waitNanos = security.quotas().tryAdmitOverdueRequest(limit, byteCount, nowNanos);
+            }
+            waitNanos = Math.min(waitNanos, firstProduceDueNanos - nowNanos);
+            muteConnection(waitNanos, 0, nowNanos);
+        }
+        hasProduced = waitNanos <= 0;
+        return !hasProduced;
     }
 
     /** Returns whether the quota has a deficit, and then mutes the connection until that is repaid. */
@@ -162,11 +200,23 @@ public final class ClientSession {
             return 0;
         }
         long nowNanos = clock.getMonotonicNanos();
-        long throttleNanos = Math.min(security.quotas().chargeBytes(limit, byteCount, nowNanos), MAX_THROTTLE_NANOS);
-        if (throttleNanos > 0) {
-            mutedUntilNanos.accumulateAndGet(nowNanos + throttleNanos, Math::max);
-        }
+        long throttleNanos = chargeBytes(limit, byteCount, nowNanos);
+        muteConnection(throttleNanos, byteCount, nowNanos);
         return throttleNanos;
+    }
+
+    private long chargeBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
+        return Math.min(security.quotas().chargeBytes(limit, byteCount, nowNanos), MAX_THROTTLE_NANOS);
+    }
+
+    private void muteConnection(long durationNanos, int chargedBytes, long nowNanos) {
+        if (durationNanos > 0) {
+            mutedUntilNanos.accumulateAndGet(nowNanos + durationNanos, Math::max);
+            SessionExpiry current = expiry;
+            if (current != null) {
+                current.recordMute(durationNanos, chargedBytes);
+            }
+        }
     }
 
     /** Returns how long the connection must still ignore requests. It reads the clock only after throttling. */

@@ -1,6 +1,5 @@
 package io.runflat.kafka.security;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.runflat.metadata.ClusterImage;
@@ -8,32 +7,17 @@ import io.runflat.metadata.security.ScramCredential;
 import io.runflat.metadata.security.ScramMechanism;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The users of one image. Its methods may take milliseconds, so they must not run on an event loop. */
-record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bootstrapUser) {
+record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bootstrapUser, ParameterForms forms) {
     /** Kafka's tools write a salt as a random number of this size in base 36. */
     private static final int SALT_BIT_COUNT = 130;
-
-    /** What a challenge shows of a credential, besides random bits. */
-    private record ParameterForm(int iterationCount, int saltBytes) {
-        /** As {@code saltBytes}, a salt of Kafka's tools, whose length varies. */
-        static final int TEXT_SALT = 0;
-
-        private static final Pattern TEXT_SALT_PATTERN = Pattern.compile("[0-9a-z]{20,26}");
-
-        static ParameterForm classifyCredential(ScramCredential credential) {
-            byte[] salt = credential.salt();
-            boolean isText =
-                    TEXT_SALT_PATTERN.matcher(new String(salt, US_ASCII)).matches();
-            return new ParameterForm(credential.iterationCount(), isText ? TEXT_SALT : salt.length);
-        }
-    }
 
     /** Returns null if {@code user} cannot log in with {@code mechanism}. */
     @Nullable
@@ -46,6 +30,17 @@ record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bo
                     mechanism, decoy.iterationCount(), decoy.salt(), bootstrapUser.password());
         }
         return findStoredCredential(user, mechanism);
+    }
+
+    /** Returns the result of a correct password. */
+    SaslStep.Success createSuccess(byte[] token, String user, ScramMechanism mechanism) {
+        ScramCredential stored = findStoredCredential(user, mechanism);
+        return new SaslStep.Success(
+                token,
+                new Login(
+                        new ScramCredential.Key(user, mechanism),
+                        stored == null,
+                        stored == null ? null : stored.creationVersion()));
     }
 
     /** Returns the salt and iteration count to show to a client. Neither they nor the time taken reveal if {@code user} exists. */
@@ -68,25 +63,18 @@ record Credentials(ClusterImage image, SecurityConfig.@Nullable BootstrapUser bo
         return image.security().credentials().get(new ScramCredential.Key(user, mechanism));
     }
 
-    /**
-     * Each name has the parameters' form of some stored credential, so that no form proves that a user exists. The form
-     * with the highest hash is chosen, which changes for few names when another form appears.
-     */
+    /** Each name has the parameters' form of some stored credential, so that no form proves that a user exists. */
     private ScramCredential createDecoy(String user, ScramMechanism mechanism) {
         byte[] userHash = computeSecretHash(mechanism, user);
-        ParameterForm form = image.security().credentials().entrySet().stream()
-                .filter(entry -> entry.getKey().mechanism() == mechanism)
-                .map(entry -> ParameterForm.classifyCredential(entry.getValue()))
-                .distinct()
-                .max(Comparator.comparing(candidate -> new BigInteger(ScramKeys.computeHmac(
-                        mechanism, userHash, candidate.iterationCount() + "," + candidate.saltBytes()))))
-                .orElse(new ParameterForm(ScramCredential.MIN_ITERATION_COUNT, ParameterForm.TEXT_SALT));
+        long seed = ByteBuffer.wrap(ScramKeys.computeHmac(mechanism, userHash, "form"))
+                .getLong();
+        ParameterForms.Form form = forms.chooseForm(image.security().credentials(), mechanism, seed);
         return new ScramCredential(
                 form.iterationCount(), createSalt(userHash, mechanism, form), new byte[0], new byte[0]);
     }
 
-    private static byte[] createSalt(byte[] userHash, ScramMechanism mechanism, ParameterForm form) {
-        if (form.saltBytes() == ParameterForm.TEXT_SALT) {
+    private static byte[] createSalt(byte[] userHash, ScramMechanism mechanism, ParameterForms.Form form) {
+        if (form.saltBytes() == ParameterForms.Form.TEXT_SALT) {
             return new BigInteger(1, userHash)
                     .shiftRight(mechanism.getDigestBitCount() - SALT_BIT_COUNT)
                     .toString(Character.MAX_RADIX)

@@ -23,7 +23,7 @@ final class PlainExchange implements SaslExchange {
             return SaslStep.Failure.UNKNOWN_USER;
         }
         return MessageDigest.isEqual(expected.storedKey(), actual.storedKey())
-                ? new SaslStep.Success(new byte[0], user)
+                ? credentials.createSuccess(new byte[0], user, mechanism)
                 : SaslStep.Failure.createWrongPassword(user);
     }
 }

@@ -4,7 +4,11 @@ package io.runflat.kafka.security;
 public sealed interface SaslStep {
     record Challenge(byte[] token) implements SaslStep {}
 
-    record Success(byte[] token, String user) implements SaslStep {}
+    record Success(byte[] token, Login login) implements SaslStep {
+        public String getUser() {
+            return login.key().user();
+        }
+    }
 
     /** {@code reason} is only for the log. It does not quote an unknown name, which may be a misplaced password. */
     record Failure(String reason) implements SaslStep {

@@ -99,7 +99,7 @@ final class ScramExchange implements SaslExchange {
             return SaslStep.Failure.createWrongPassword(user);
         }
         String signature = encodeBase64(ScramKeys.computeHmac(mechanism, credential.serverKey(), transcript));
-        return new SaslStep.Success(("v=" + signature).getBytes(UTF_8), user);
+        return credentials.createSuccess(("v=" + signature).getBytes(UTF_8), user, mechanism);
     }
 
     private static String decodeUser(Matcher firstMessage) {

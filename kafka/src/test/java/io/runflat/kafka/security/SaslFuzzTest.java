@@ -17,8 +17,8 @@ import java.util.List;
  */
 class SaslFuzzTest extends FuzzTest {
     private static final String PASSWORD = "secret";
-    private static final Credentials CREDENTIALS =
-            new Credentials(ClusterImage.EMPTY, new SecurityConfig.BootstrapUser("admin", PASSWORD));
+    private static final Credentials CREDENTIALS = new Credentials(
+            ClusterImage.EMPTY, new SecurityConfig.BootstrapUser("admin", PASSWORD), new ParameterForms());
     private static final int PLAIN_SELECTOR = ScramMechanism.values().length;
 
     @Override
@@ -53,7 +53,7 @@ class SaslFuzzTest extends FuzzTest {
             String token = new String(message.payload(), UTF_8);
             SaslStep step = exchange.evaluateToken(token, CREDENTIALS);
             if (step instanceof SaslStep.Success success) {
-                assertThat(success.user()).isEqualTo("admin");
+                assertThat(success.getUser()).isEqualTo("admin");
                 assertThat(token).endsWith("\0" + PASSWORD);
             }
             if (!(step instanceof SaslStep.Challenge)) {

@@ -1,0 +1,41 @@
+package io.runflat.kafka.security;
+
+import io.runflat.common.Clock;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The end of a SASL session under {@code connections.max.reauth.ms}. A muted connection is not read, so the requests that
+ * its client sent in time, and the renewal behind them, are dispatched late. Thread-safe.
+ */
+final class SessionExpiry {
+    /** The time for dispatching the waiting requests after a mute. */
+    private static final long GRACE_PERIOD_MS = 1_000;
+
+    /** More than socket buffers hold. A client that never renews its session gets no more after its end. */
+    private static final long MAX_LATE_BYTES = 32 << 20;
+
+    private final Clock clock;
+    private final long endTimeMs;
+    private volatile long extendedEndTimeMs;
+    private long lateBytes;
+
+    SessionExpiry(long lifetimeMs, Clock clock) {
+        this.clock = clock;
+        this.endTimeMs = clock.getMonotonicMs() + Math.min(lifetimeMs, Long.MAX_VALUE / 2);
+        this.extendedEndTimeMs = endTimeMs;
+    }
+
+    boolean hasExpired() {
+        return clock.getMonotonicMs() > extendedEndTimeMs;
+    }
+
+    /** Records a mute that starts now, after {@code byteCount} were charged to a quota. */
+    synchronized void recordMute(long durationNanos, int byteCount) {
+        long nowMs = clock.getMonotonicMs();
+        lateBytes += nowMs > endTimeMs ? byteCount : 0;
+        if (nowMs <= extendedEndTimeMs && lateBytes < MAX_LATE_BYTES) {
+            extendedEndTimeMs =
+                    Math.max(extendedEndTimeMs, nowMs + TimeUnit.NANOSECONDS.toMillis(durationNanos) + GRACE_PERIOD_MS);
+        }
+    }
+}
