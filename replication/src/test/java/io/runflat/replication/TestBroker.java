@@ -76,6 +76,7 @@ final class TestBroker {
     private final Map<Long, ClientActivity> clients = new HashMap<>();
     private PartitionId partitionId;
     private SimulatedEventLoop walLoop;
+    private final List<SimulatedEventLoop> readLoops = new ArrayList<>();
     private SimulatedEventLoop shardLoop;
     private ReplicaManager manager;
 
@@ -108,6 +109,7 @@ final class TestBroker {
         epoch++;
         connections.clear();
         clients.clear();
+        readLoops.clear();
         process = scheduler.createProcess("broker" + id);
         shardLoop = process.createLoop("shard");
         walLoop = process.createIoLoop("wal");
@@ -136,8 +138,9 @@ final class TestBroker {
     }
 
     private DataDirectory openDirectory(String path, SimulatedEventLoop directoryWalLoop) {
-        IoLoops ioLoops = new IoLoops(
-                directoryWalLoop, process.createIoLoop("background"), List.of(process.createIoLoop("read")));
+        SimulatedEventLoop backgroundLoop = process.createIoLoop("background");
+        readLoops.add(process.createIoLoop("read"));
+        IoLoops ioLoops = new IoLoops(directoryWalLoop, backgroundLoop, List.of(readLoops.getLast()));
         return scheduler.runUntilComplete(DataDirectories.open(
                 Path.of(path),
                 storageConfig,
@@ -155,6 +158,10 @@ final class TestBroker {
 
     void setDiskStalled(boolean stalled) {
         walLoop.setStalled(stalled);
+    }
+
+    void setReadsStalled(boolean stalled) {
+        readLoops.forEach(loop -> loop.setStalled(stalled));
     }
 
     void setShardStalled(boolean stalled) {

@@ -98,13 +98,24 @@ public final class AppendAdmission {
     private boolean admitBatch(IncomingBatch batch) {
         Leader leader = findLeader.get();
         if (leader != null && batch.origin != null && !batch.identity.isIdempotent() && !batch.isForwarded()) {
-            replica.getUnsequencedProducers().recordBatch(batch.origin.client(), batch.arrivalTimeMs);
+            replica.getUnsequencedProducers()
+                    .recordBatch(
+                            batch.origin.client(),
+                            batch.identity.checksum(),
+                            batch.isForwardable(),
+                            batch.arrivalTimeMs,
+                            replica.getShard().getTimeMs());
         }
         if (waiting.isBlocked(batch)) {
             return holdBatch(batch, null);
         }
         switch (rules.decideBatch(batch, leader, waiting)) {
             case Wait reason -> {
+                if (reason == Wait.MEMORY
+                        && leader != null
+                        && (batch.identity.isIdempotent() || batch.isForwardable())) {
+                    leader.getDiskWaits().recordHeldBatch(replica.getShard().getTimeMs());
+                }
                 return holdBatch(batch, reason);
             }
             case Reject(PartitionError error) ->

@@ -11,7 +11,8 @@ import io.runflat.replication.state.ShardContext;
  * Times one leader's response to the controller's request for a handover.
  *
  * <p>The commit rule hides a slow disk of the leader, whereas a move can reorder the batches of a producer without idempotence.
- * So a handover for a degraded disk is deferred while such a producer is connected and the partition still takes writes.
+ * So a handover for a degraded disk is deferred while such a producer is connected and no other client waits for the disk. Once
+ * one does, only a producer that is pipelining defers it, and only for {@link #MAX_BLOCKED_MS}.
  */
 final class Handover {
     /** Below the time after which a held batch is refused, which would also reorder. */
@@ -22,13 +23,15 @@ final class Handover {
 
     private final ReplicaState replica;
     private final ShardContext shard;
+    private final DiskWaits diskWaits;
     private int target = PartitionInfo.NO_BROKER;
     private boolean deferred;
     private long drainStartMs;
     private long lastProgressMs;
     private long lastCommittedOffset;
 
-    Handover(ReplicaState replica) {
+    Handover(ReplicaState replica, DiskWaits diskWaits) {
+        this.diskWaits = diskWaits;
         this.replica = replica;
         this.shard = replica.getShard();
     }
@@ -45,16 +48,22 @@ final class Handover {
             boolean isBlocked = hasUncommittedAppends
                     || !replica.getStore()
                             .hasCapacity(replica.getTopic().config().maxMessageBytes());
-            if (isNewRequest || !isBlocked || replica.getLog().getCommittedOffset() != lastCommittedOffset) {
+            boolean hasProgress = !isBlocked || replica.getLog().getCommittedOffset() != lastCommittedOffset;
+            boolean hasWaitingClient = diskWaits.hasWaitingClient(nowMs);
+            if (isNewRequest || (hasProgress && !hasWaitingClient)) {
                 lastProgressMs = nowMs;
                 lastCommittedOffset = replica.getLog().getCommittedOffset();
             }
             // The controller withdraws the request when the disk has recovered, possibly in a later image.
             deferred = (isDeferrable() || (deferred && isLeaderHealthy()))
                     && replica.getUnsequencedProducers().hasOpenConnection()
+                    && (!hasWaitingClient || replica.getUnsequencedProducers().hasPipeliningConnection(nowMs))
                     && nowMs - lastProgressMs < MAX_BLOCKED_MS;
             if (!deferred) {
-                drainStartMs = shard.getHandoverPacer().reserveStartMs(nowMs);
+                // During the pacer's delay, batches would accumulate behind one that waits for memory.
+                drainStartMs = hasWaitingClient && isDeferrable()
+                        ? nowMs
+                        : shard.getHandoverPacer().reserveStartMs(nowMs);
             } else if (isNewRequest) {
                 CodeProbes.recordHit("replication.handover_deferred");
             }

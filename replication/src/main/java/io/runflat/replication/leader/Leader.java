@@ -40,6 +40,7 @@ public final class Leader implements OutboundStream.Listener {
     private final PendingAppends pendingAppends;
     private final LogStartTracker logStart;
     private final ExpiryConfirmation expiry;
+    private final DiskWaits diskWaits = new DiskWaits();
     private final Handover handover;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
@@ -63,7 +64,7 @@ public final class Leader implements OutboundStream.Listener {
         this.isrPolicy = new IsrPolicy(replica, replicaSet, proposer, logStart);
         this.streams = new FollowerStreams(this, replica, replicaSet, senders);
         this.pendingAppends = new PendingAppends(shard);
-        this.handover = new Handover(replica);
+        this.handover = new Handover(replica, diskWaits);
         this.startTimeMs = shard.getTimeMs();
         this.tickTask = shard.getTicker().createTask(this::onTick);
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
@@ -77,6 +78,10 @@ public final class Leader implements OutboundStream.Listener {
 
     public int getEpoch() {
         return epoch;
+    }
+
+    public DiskWaits getDiskWaits() {
+        return diskWaits;
     }
 
     public boolean isMarkerCommitted() {
@@ -215,6 +220,7 @@ public final class Leader implements OutboundStream.Listener {
     }
 
     public void onReadReady() {
+        diskWaits.recordCompletedRead();
         trackLogStart();
         streams.scheduleSend(0);
     }

@@ -14,6 +14,7 @@ import io.runflat.replication.admission.AppendAdmission;
 import io.runflat.replication.admission.BatchForwarder;
 import io.runflat.replication.follower.Follower;
 import io.runflat.replication.follower.ReplicationReceivers;
+import io.runflat.replication.leader.DiskWaits;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.leader.ReplicationSenders;
@@ -313,7 +314,9 @@ final class Replica implements Partition, PartitionLog.Listener {
         long endOffset = stale != null ? stale.startOffset() : log.getCommittedOffset();
         ReadStatus status =
                 offset >= endOffset ? ReadStatus.OK : log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
-        if (status == ReadStatus.ABSENT) {
+        if (status == ReadStatus.PENDING && leader != null) {
+            leader.getDiskWaits().recordPendingRead(state.getShard().getTimeMs());
+        } else if (status == ReadStatus.ABSENT) {
             rangeFetcher.fetchForReader(offset);
             return ReadStatus.PENDING;
         }
@@ -330,7 +333,7 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (closed) {
             callback.accept(new BatchLookup.Failed());
         } else {
-            log.findBatchByTimestamp(timestampMs, fromOffset, callback);
+            log.findBatchByTimestamp(timestampMs, fromOffset, trackLookup(callback));
         }
     }
 
@@ -339,8 +342,20 @@ final class Replica implements Partition, PartitionLog.Listener {
         if (closed) {
             callback.accept(new BatchLookup.Failed());
         } else {
-            log.findBatchWithMaxTimestamp(fromOffset, callback);
+            log.findBatchWithMaxTimestamp(fromOffset, trackLookup(callback));
         }
+    }
+
+    private Consumer<BatchLookup> trackLookup(Consumer<BatchLookup> callback) {
+        if (leader == null) {
+            return callback;
+        }
+        DiskWaits diskWaits = leader.getDiskWaits();
+        diskWaits.recordPendingLookup(state.getShard().getTimeMs());
+        return result -> {
+            diskWaits.recordCompletedLookup();
+            callback.accept(result);
+        };
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.runflat.replication.state;
 
 import io.runflat.replication.ClientActivity;
+import io.runflat.replication.RefusalHistory;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -8,32 +9,66 @@ import java.util.Map;
 public final class UnsequencedProducers {
     private static final int MIN_CLEANUP_COUNT = 16;
 
-    private Map<ClientActivity, Long> firstArrivalTimesMs = new HashMap<>();
+    /** Two batches within this time can both be in flight during a handover and its notification to the client. */
+    private static final long PIPELINING_INTERVAL_MS = 2 * RefusalHistory.TRANSIT_TIME_MS;
+
+    /** How long a connection is expected to continue pipelining. */
+    private static final long PIPELINING_RETENTION_MS = 1_000;
+
+    private static final class Producer {
+        final long firstArrivalTimeMs;
+        long lastBatchTimeMs = -PIPELINING_INTERVAL_MS;
+        int lastChecksum;
+
+        Producer(long firstArrivalTimeMs) {
+            this.firstArrivalTimeMs = firstArrivalTimeMs;
+        }
+    }
+
+    private Map<ClientActivity, Producer> producers = new HashMap<>();
     private int cleanupCount = MIN_CLEANUP_COUNT;
+    private long lastPipeliningTimeMs = -PIPELINING_RETENTION_MS;
 
     UnsequencedProducers() {}
 
-    public void recordBatch(ClientActivity client, long arrivalTimeMs) {
-        if (firstArrivalTimesMs.size() >= cleanupCount) {
-            firstArrivalTimesMs.keySet().removeIf(ClientActivity::isClosed);
-            cleanupCount = MIN_CLEANUP_COUNT + 2 * firstArrivalTimesMs.size();
+    /** Called when a batch arrives, and on each tick while it is held. Forwarding keeps the order of a forwardable batch. */
+    public void recordBatch(
+            ClientActivity client, int checksum, boolean isForwardable, long arrivalTimeMs, long nowMs) {
+        if (producers.size() >= cleanupCount) {
+            producers.keySet().removeIf(ClientActivity::isClosed);
+            cleanupCount = MIN_CLEANUP_COUNT + 2 * producers.size();
         }
-        if (!firstArrivalTimesMs.containsKey(client)) {
-            firstArrivalTimesMs.put(client, arrivalTimeMs);
+        Producer producer = producers.get(client);
+        if (producer == null) {
+            producer = new Producer(arrivalTimeMs);
+            producers.put(client, producer);
         }
+        if (!isForwardable
+                && checksum != producer.lastChecksum
+                && nowMs - producer.lastBatchTimeMs < PIPELINING_INTERVAL_MS) {
+            lastPipeliningTimeMs = nowMs;
+        }
+        producer.lastBatchTimeMs = nowMs;
+        producer.lastChecksum = checksum;
     }
 
     /** Returns when the first batch of {@code client} arrived, or {@code defaultTimeMs} if none is recorded. */
     public long getFirstArrivalTimeMs(ClientActivity client, long defaultTimeMs) {
-        return firstArrivalTimesMs.getOrDefault(client, defaultTimeMs);
+        Producer producer = producers.get(client);
+        return producer == null ? defaultTimeMs : producer.firstArrivalTimeMs;
     }
 
     public boolean hasOpenConnection() {
-        return firstArrivalTimesMs.keySet().stream().anyMatch(client -> !client.isClosed());
+        return producers.keySet().stream().anyMatch(client -> !client.isClosed());
+    }
+
+    /** Returns whether a handover would probably refuse several batches of one connection without forwarding them. */
+    public boolean hasPipeliningConnection(long nowMs) {
+        return nowMs - lastPipeliningTimeMs < PIPELINING_RETENTION_MS;
     }
 
     public void removeAll() {
-        firstArrivalTimesMs = new HashMap<>();
+        producers = new HashMap<>();
         cleanupCount = MIN_CLEANUP_COUNT;
     }
 }

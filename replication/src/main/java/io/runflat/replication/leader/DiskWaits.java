@@ -1,0 +1,49 @@
+package io.runflat.replication.leader;
+
+/** Whether clients that a change of leader does not harm are waiting for one leader's disk. Times are the shard's. */
+public final class DiskWaits {
+    /** Far above the duration of a read from a healthy disk. */
+    private static final long SLOW_READ_MS = 250;
+
+    /** Covers the backoff between the refusal of a held batch and its retry. */
+    private static final long HELD_BATCH_RETENTION_MS = 2_000;
+
+    private static final long NO_WAIT = Long.MAX_VALUE;
+
+    private long readStartMs = NO_WAIT;
+    private long lookupStartMs = NO_WAIT;
+    private int lookupCount;
+    private long lastHeldBatchMs = -HELD_BATCH_RETENTION_MS;
+
+    DiskWaits() {}
+
+    public void recordPendingRead(long nowMs) {
+        readStartMs = Math.min(readStartMs, nowMs);
+    }
+
+    /** The readers that still wait record their reads again. */
+    void recordCompletedRead() {
+        readStartMs = NO_WAIT;
+    }
+
+    public void recordPendingLookup(long nowMs) {
+        lookupCount++;
+        lookupStartMs = Math.min(lookupStartMs, nowMs);
+    }
+
+    public void recordCompletedLookup() {
+        if (--lookupCount == 0) {
+            lookupStartMs = NO_WAIT;
+        }
+    }
+
+    /** Records a batch that waits for memory, and whose retry would keep its order on another leader. */
+    public void recordHeldBatch(long nowMs) {
+        lastHeldBatchMs = nowMs;
+    }
+
+    boolean hasWaitingClient(long nowMs) {
+        return Math.min(readStartMs, lookupStartMs) <= nowMs - SLOW_READ_MS
+                || nowMs - lastHeldBatchMs < HELD_BATCH_RETENTION_MS;
+    }
+}

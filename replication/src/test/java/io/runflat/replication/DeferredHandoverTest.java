@@ -1,0 +1,153 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.runflat.common.DirectoryHealth;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.storage.ReadStatus;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A leader with a stalled disk defers its handover for a producer without idempotence, and other clients wait for that disk. */
+class DeferredHandoverTest {
+    private static final long CONNECTION_ID = 1;
+    private static final long IDEMPOTENT_CONNECTION_ID = 2;
+    private static final long PRODUCER_ID = 42;
+
+    /** Exceeds the memory, so the first offsets are only on the disk. */
+    private static final int INITIAL_BATCH_COUNT = 1_000;
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker leader = cluster.getBroker(1);
+
+    @BeforeEach
+    void requestHandover() {
+        for (long value = 0; value < INITIAL_BATCH_COUNT; value++) {
+            cluster.waitForResult(leader.append(value));
+        }
+        cluster.waitForResult(leader.appendFromClient(0, CONNECTION_ID));
+        cluster.scheduler.runForMs(1_000);
+        leader.setDiskStalled(true);
+        leader.reportedHealth = DirectoryHealth.DEGRADED;
+        cluster.handoverTarget = 2;
+        cluster.publishImage();
+    }
+
+    @Test
+    void idleConnectionDoesNotKeepTheLeaderWhileAnIdempotentBatchWaitsForMemory() {
+        for (int sequence = 0; hasMemoryCapacity(); sequence++) {
+            cluster.waitForResult(leader.append(sequence, PRODUCER_ID, 0, sequence, IDEMPOTENT_CONNECTION_ID));
+        }
+        assertThat(hasProposedHandover()).isFalse();
+        leader.append(0, PRODUCER_ID + 1, 0, 0, IDEMPOTENT_CONNECTION_ID);
+
+        assertHandoverWithin(100);
+    }
+
+    @Test
+    void idleConnectionDoesNotKeepTheLeaderWhileAColdReadWaits() {
+        startStalledRead();
+
+        assertHandoverWithin(400);
+    }
+
+    @Test
+    void idleConnectionDoesNotKeepTheLeaderWhileATimestampLookupWaits() {
+        leader.setReadsStalled(true);
+        leader.getPartition().findBatchByTimestamp(0, 0, _ -> {});
+
+        assertHandoverWithin(400);
+    }
+
+    @Test
+    void completedColdReadDoesNotMoveTheLeader() {
+        startStalledRead();
+        leader.setReadsStalled(false);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(hasProposedHandover()).isFalse();
+    }
+
+    @Test
+    void producerWithOneBatchAtATimeDoesNotKeepTheLeader() {
+        sendBatches(200, 1_000);
+        startStalledRead();
+        sendBatches(200, 400);
+
+        assertThat(hasProposedHandover()).isTrue();
+    }
+
+    @Test
+    void producerWhoseBatchesAreForwardedDoesNotKeepTheLeader() {
+        leader.clientsReverseRetries = true;
+        startStalledRead();
+        sendBatches(20, 400);
+
+        assertThat(hasProposedHandover()).isTrue();
+    }
+
+    @Test
+    void pipeliningProducerKeepsTheLeaderUntilItPauses() {
+        startStalledRead();
+        sendBatches(50, 3_000);
+        assertThat(hasProposedHandover()).isFalse();
+
+        assertHandoverWithin(1_100);
+    }
+
+    @Test
+    void commitsOfAPipeliningProducerDoNotExtendTheWaitOfAColdRead() {
+        startStalledRead();
+        sendBatches(90, 14_000);
+        assertThat(hasProposedHandover()).isFalse();
+
+        sendBatches(90, 1_500);
+        assertThat(hasProposedHandover()).isTrue();
+    }
+
+    @Test
+    void producerWithoutIdempotenceThatAloneWaitsForMemoryKeepsTheLeader() {
+        while (hasMemoryCapacity()) {
+            sendBatches(5, 5);
+        }
+        sendBatches(500, 5_000);
+
+        assertThat(hasProposedHandover()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "pipelining-producer-keeps-leader-on-slow-disk", withExceptions = AssertionError.class)
+    void pipeliningProducerDoesNotDelayAColdRead() {
+        startStalledRead();
+        sendBatches(50, 2_000);
+
+        assertThat(hasProposedHandover()).isTrue();
+    }
+
+    private boolean hasMemoryCapacity() {
+        return leader.directory.getLogStore(0).hasCapacity(TestBroker.BATCH_SIZE);
+    }
+
+    private void startStalledRead() {
+        leader.setReadsStalled(true);
+        assertThat(leader.getPartition().read(0, TestBroker.BATCH_SIZE, true, (_, _, _, _) -> {}))
+                .isEqualTo(ReadStatus.PENDING);
+    }
+
+    private void sendBatches(long intervalMs, long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += intervalMs) {
+            leader.appendFromClient(cluster.scheduler.getNowMs(), CONNECTION_ID);
+            cluster.scheduler.runForMs(intervalMs);
+        }
+    }
+
+    private void assertHandoverWithin(long timeoutMs) {
+        cluster.scheduler.runForMs(timeoutMs);
+        assertThat(hasProposedHandover()).isTrue();
+    }
+
+    private boolean hasProposedHandover() {
+        return cluster.proposals.stream().anyMatch(proposal -> proposal.action() == Action.COMPLETE_HANDOVER);
+    }
+}
