@@ -16,6 +16,7 @@ import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RetryOrder;
 import io.runflat.replication.Shard;
 import io.runflat.storage.EpochHistory;
 import java.util.ArrayList;
@@ -134,7 +135,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
         }
         AppendOrigin origin = callback.getOrigin();
         BatchIdentity identity = BatchIdentity.readIdentity(source, index, length);
-        if (isLeader() && origin.refusals().overtakesRetry(getId(), identity, origin)) {
+        RetryOrder order = origin.refusals().findRetryOrder(getId());
+        boolean overtakesRetry = order == null
+                ? origin.refusals().overtakesRetry(getId(), identity, origin)
+                : order.hasMissingPredecessor(identity.checksum(), origin.arrivalTimeMs());
+        if (isLeader() && overtakesRetry) {
             error = PartitionError.EARLIER_BATCH_REFUSED;
         }
         if (error != PartitionError.NONE) {

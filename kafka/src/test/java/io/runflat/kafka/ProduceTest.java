@@ -10,6 +10,9 @@ import io.runflat.replication.PartitionError;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -173,6 +176,26 @@ class ProduceTest extends ProduceFixture {
         assertThat(getError(
                         sendProduce(createProduce(created, createBatch(2)), 9).getFirst()))
                 .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    @Test
+    void refusesReversedRetriesAfterAnUnknownTopicAppears() {
+        client.callApi(
+                new ApiVersionsRequestData()
+                        .setClientSoftwareName("apache-kafka-java")
+                        .setClientSoftwareVersion("1"),
+                3,
+                ApiVersionsResponseData.class);
+        broker.deleteTopic(topic);
+        List.of(1, 2, 3).forEach(value -> sendProduce(createProduce(topic, createBatch(value)), 9));
+        broker.createTopic("events", 1);
+        broker.scheduler.runForMs(100);
+
+        assertThat(Stream.of(3, 1, 3, 2, 3)
+                        .map(value -> getError(sendProduce(createProduce(topic, createBatch(value)), 9)
+                                .getFirst())))
+                .containsExactly(
+                        Errors.NOT_ENOUGH_REPLICAS, Errors.NONE, Errors.NOT_ENOUGH_REPLICAS, Errors.NONE, Errors.NONE);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import io.runflat.common.PartitionId;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -45,6 +46,10 @@ public final class RefusalHistory {
     /** In the order of their last attempts. */
     private SequencedMap<Key, Refusal> refusals = new LinkedHashMap<>();
 
+    /** In the order of their last refusals. Each of their batches counts as a refusal. */
+    private SequencedMap<PartitionId, RetryOrder> retryOrders = new LinkedHashMap<>();
+
+    private int orderedBatchCount;
     private final IntConsumer countListener;
     private int reportedCount;
 
@@ -59,14 +64,35 @@ public final class RefusalHistory {
 
     /** Frees the refusals of batches that the client has long sent elsewhere or abandoned. */
     public void removeExpired(AppendOrigin next) {
-        if (!refusals.isEmpty()) {
-            removeOlderThan(EXPIRY_MS, next);
-            reportCount();
+        while (!retryOrders.isEmpty()
+                && retryOrders.firstEntry().getValue().isIdleSince(next.arrivalTimeMs() - EXPIRY_MS)) {
+            removeRetryOrder(retryOrders.firstEntry().getKey());
         }
+        removeOlderThan(EXPIRY_MS, next);
+        reportCount();
+    }
+
+    public @Nullable RetryOrder findRetryOrder(PartitionId partitionId) {
+        return retryOrders.isEmpty() ? null : retryOrders.get(partitionId);
+    }
+
+    /** Takes ownership of {@code order}, or discards it if the history is full. */
+    public void putRetryOrder(PartitionId partitionId, RetryOrder order) {
+        removeRetryOrder(partitionId);
+        if (orderedBatchCount + order.getBatchCount() <= MAX_REFUSAL_COUNT) {
+            retryOrders.put(partitionId, order);
+            orderedBatchCount += order.getBatchCount();
+        }
+        reportCount();
     }
 
     /** Records a retriable error, unless an earlier batch is still to be retried. */
     public void recordRefusal(PartitionId partitionId, BatchIdentity batch, int leaderEpoch, AppendOrigin origin) {
+        if (origin.reversesRetries() && !batch.isIdempotent()) {
+            RetryOrder order = Objects.requireNonNullElseGet(removeRetryOrder(partitionId), RetryOrder::new);
+            order.recordRefusal(batch.checksum(), origin.arrivalTimeMs(), origin.responseTimeMs());
+            putRetryOrder(partitionId, order);
+        }
         Key key = new Key(partitionId, batch.producerId());
         Refusal previous = refusals.get(key);
         if (previous != null && precedes(previous, batch, origin)) {
@@ -98,10 +124,18 @@ public final class RefusalHistory {
 
     /** Records that the batch was appended or is a duplicate. */
     public void recordAcceptance(PartitionId partitionId, BatchIdentity batch) {
+        RetryOrder order = batch.isIdempotent() ? null : findRetryOrder(partitionId);
+        if (order != null && order.containsBatch(batch.checksum())) {
+            removeRetryOrder(partitionId);
+            order.recordAcceptance(batch.checksum());
+            if (order.getBatchCount() > 0) {
+                putRetryOrder(partitionId, order);
+            }
+        }
         if (!refusals.isEmpty()) {
             refusals.remove(new Key(partitionId, batch.producerId()));
-            reportCount();
         }
+        reportCount();
     }
 
     /**
@@ -139,12 +173,22 @@ public final class RefusalHistory {
         }
     }
 
+    private @Nullable RetryOrder removeRetryOrder(PartitionId partitionId) {
+        RetryOrder order = retryOrders.remove(partitionId);
+        if (order != null) {
+            orderedBatchCount -= order.getBatchCount();
+        }
+        return order;
+    }
+
     private void reportCount() {
-        if (refusals.size() != reportedCount) {
-            countListener.accept(refusals.size() - reportedCount);
-            reportedCount = refusals.size();
-            if (refusals.isEmpty()) {
+        int refusalCount = refusals.size() + orderedBatchCount;
+        if (refusalCount != reportedCount) {
+            countListener.accept(refusalCount - reportedCount);
+            reportedCount = refusalCount;
+            if (refusalCount == 0) {
                 // A table keeps its capacity.
+                retryOrders = new LinkedHashMap<>();
                 refusals = new LinkedHashMap<>();
             }
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs. In each, another client sends the same requests and needs the opposite result. */
+/** In each test that is expected to fail, another client sends the same requests and needs the opposite result. */
 class AmbiguousBatchTest {
     private static final long PRODUCER_ID = 42;
     private static final int BASE_TIMESTAMP_INDEX = 27;
@@ -47,20 +47,46 @@ class AmbiguousBatchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "reversed-retries", withExceptions = AssertionError.class)
-    void batchesThatAreRefusedForTooFewReplicasKeepTheirOrder() {
-        leader.clientsReverseRetries = true;
-        leader.grantLease(60_000);
-        List<ByteBuf> batches = List.of(
-                leader.createBatch(1, RecordBatches.NO_PRODUCER_ID, -1, -1),
-                leader.createBatch(2, RecordBatches.NO_PRODUCER_ID, -1, -1));
-        cluster.commitIsr(1);
-        batches.forEach(this::sendBatch);
-        cluster.commitIsr(1, 2, 3);
-        cluster.scheduler.runForMs(100);
-        batches.reversed().forEach(this::sendBatch);
+    void restartOfTheSequenceAfterSeveralBatchesIsASequenceError() {
+        ByteBuf first = leader.createBatch(1, PRODUCER_ID, 0, 0);
+        sendBatch(first);
+        sendBatch(leader.createBatch(1, PRODUCER_ID, 0, 1));
 
-        assertThat(leader.readCommitted()).containsExactly(1L, 2L);
+        assertThat(sendBatch(first).baseOffset).isZero();
+        assertThat(sendBatch(first.setLong(BASE_TIMESTAMP_INDEX, 60_000)).error)
+                .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    void abandonedBatchDoesNotDelayALaterOne() {
+        storeAbandonedBatch();
+        TestBroker.AppendResult result = leader.appendFromClient(2, 1);
+        cluster.scheduler.runForMs(20);
+
+        assertThat(result.baseOffset).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "identical-batch-matches-abandoned-one", withExceptions = AssertionError.class)
+    void newBatchThatIsIdenticalToAnAbandonedOneKeepsItsOrder() {
+        ByteBuf batch = storeAbandonedBatch();
+        cluster.waitForResult(leader.appendFromClient(2, 1));
+        sendBatch(batch);
+
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 1L);
+    }
+
+    /** The batch fails after its append, so the leader awaits its retry. */
+    private ByteBuf storeAbandonedBatch() {
+        leader.clientsReverseRetries = true;
+        ByteBuf batch = leader.createBatch(1, RecordBatches.NO_PRODUCER_ID, -1, -1);
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(true));
+        TestBroker.AppendResult result = leader.appendBatch(batch.copy(), 1);
+        cluster.scheduler.runForMs(31_000);
+        assertThat(result.error).isNotNull().isNotEqualTo(PartitionError.NONE);
+        List.of(2, 3).forEach(id -> cluster.getBroker(id).setDiskStalled(false));
+        cluster.scheduler.runForMs(30_000);
+        return batch;
     }
 
     private TestBroker.AppendResult sendBatch(ByteBuf batch) {

@@ -352,7 +352,9 @@ class IdempotenceTest {
 
         cluster.waitForResult(leader.append(0, PRODUCER_ID + 1, 0, 0));
         cluster.scheduler.runForMs(5_000);
-        assertRetriable(0, 2, 2);
+        assertThat(leader.getLog().getProducerHistory().containsProducer(PRODUCER_ID))
+                .isFalse();
+        assertThat(sendAndWait(0, 2).baseOffset).isEqualTo(3);
     }
 
     private void assertRetriable(int producerEpoch, int sequence, int attemptCount) {

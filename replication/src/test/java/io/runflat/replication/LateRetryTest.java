@@ -162,11 +162,28 @@ class LateRetryTest {
         assertThat(sendBatch(createBatch(1)).error).isEqualTo(PartitionError.TOPIC_RULE_VIOLATED);
     }
 
+    @Test
+    void nextBatchOfAnExpiredProducerIsAcceptedAtTheFirstAttempt() {
+        sendBatch(createBatch(0));
+        expireProducers();
+
+        assertThat(sendBatch(createBatch(1)).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void batchOfAnExpiredProducerDoesNotOvertakeItsPredecessor() {
+        sendBatch(createBatch(0));
+        expireProducers();
+
+        assertThat(sendBatch(createBatch(2)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
     /** Sarama 1.50 can hang after the two refusals that precede the acceptance. */
     @Test
     @ExpectedToFail(value = "expired-producer-is-refused-twice", withExceptions = AssertionError.class)
-    void nextBatchOfAnExpiredProducerIsAcceptedAtTheFirstAttempt() {
+    void expiredProducerWhoseBatchesAreDeletedIsAcceptedAtTheFirstAttempt() {
         sendBatch(createBatch(0));
+        deleteRecords();
         expireProducers();
 
         assertThat(sendBatch(createBatch(1)).error).isEqualTo(PartitionError.NONE);

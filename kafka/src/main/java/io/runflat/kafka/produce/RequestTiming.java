@@ -31,6 +31,10 @@ final class RequestTiming {
         return responseTimeMs;
     }
 
+    boolean reversesRetries() {
+        return reversesRetries;
+    }
+
     void setResponseTimeMs(long timeMs) {
         responseTimeMs = timeMs;
     }

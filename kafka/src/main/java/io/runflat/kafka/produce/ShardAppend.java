@@ -215,8 +215,7 @@ final class ShardAppend {
             partition = queue.getShard().findPartition(partitionId);
             RefusalHistory refusals = origin.refusals();
             if (earlierRefusal != null) {
-                AppendOrigin earlierOrigin = earlierRefusal.request().createOrigin(refusals);
-                refusals.recordRefusal(partitionId, earlierRefusal.batch(), RefusalHistory.NO_EPOCH, earlierOrigin);
+                earlierRefusal.addToHistory(refusals, partitionId);
             }
             if (violatesTopicRules() && !mayBeStoredRetry()) {
                 failBatch(topicRuleError);

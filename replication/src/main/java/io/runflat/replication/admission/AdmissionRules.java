@@ -7,6 +7,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory.Refusal;
+import io.runflat.replication.RetryOrder;
 import io.runflat.replication.admission.Decision.Append;
 import io.runflat.replication.admission.Decision.Duplicate;
 import io.runflat.replication.admission.Decision.Redirect;
@@ -69,7 +70,7 @@ public final class AdmissionRules {
         if (forwardingDecision != null) {
             return forwardingDecision;
         }
-        if (batch.overtakesRetry()) {
+        if ((leader == null || !batch.isForwardable()) && batch.overtakesRetry()) {
             CodeProbes.recordHit("replication.pipelined_batch_refused");
             return leader == null ? NOT_LEADER : new Reject(PartitionError.EARLIER_BATCH_REFUSED);
         }
@@ -97,8 +98,9 @@ public final class AdmissionRules {
             // A leader that may have been replaced sends the client to refresh its metadata.
             return leader.isConfirmed() ? new Reject(PartitionError.NOT_ENOUGH_REPLICAS) : NOT_LEADER;
         }
-        Decision gapDecision =
-                classification == ProducerHistory.NEXT_IN_SEQUENCE ? null : checkGap(batch, classification, leader);
+        Decision gapDecision = classification == ProducerHistory.NEXT_IN_SEQUENCE
+                ? checkRetryOrder(batch)
+                : checkGap(batch, classification, leader, earlier);
         Decision decision = gapDecision != null ? gapDecision : decideNewBatch(batch, leader, earlier);
         return decision instanceof Append ? searchUnknownProducer(batch, leader, earlier) : decision;
     }
@@ -198,13 +200,14 @@ public final class AdmissionRules {
 
     /**
      * Returns null if a batch that is not next in sequence may be appended. The oldest batch of an unknown producer may:
-     * the producer has expired, or the topic was recreated.
+     * the producer has expired, or the topic was recreated. So may a batch whose predecessor is found in the log.
      *
      * <p>While an earlier batch is unacknowledged, only a retriable error is safe. After a sequence error, librdkafka
      * renumbers its unacknowledged batches of all partitions, which duplicates those that were appended. After a success,
      * it reports all earlier batches as delivered.
      */
-    private @Nullable Decision checkGap(IncomingBatch batch, long classification, Leader leader) {
+    private @Nullable Decision checkGap(
+            IncomingBatch batch, long classification, Leader leader, WaitingBatches earlier) {
         boolean isUnknownProducer = classification == ProducerHistory.UNKNOWN_PRODUCER;
         // The previous leader may still be refusing the predecessor. The Java producer needs the response to one retry
         // before it sends the next, so the wait is shorter once it delays such a response.
@@ -212,6 +215,13 @@ public final class AdmissionRules {
                 && batch.arrivalTimeMs < leader.getStartTimeMs() + ELECTION_PERIOD_MS
                 && canWait(batch, batch.delaysResponse ? Ticker.INTERVAL_MS : PREDECESSOR_WAIT_MS)) {
             return Wait.PREDECESSOR;
+        }
+        Decision searchDecision = searchUnknownProducer(batch, leader, earlier);
+        if (!(searchDecision instanceof Append)) {
+            return searchDecision;
+        }
+        if (isUnknownProducer && batch.expiredSearch != null && batch.expiredSearch.isNextInSequence()) {
+            return null;
         }
         AppendOrigin origin = batch.origin;
         Refusal attempts = origin == null
@@ -231,6 +241,30 @@ public final class AdmissionRules {
         }
         CodeProbes.recordHit("replication.sequence_error");
         return new Reject(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /**
+     * Returns null unless the batch would overtake a refused one of a client that reverses its retries. That client sends its
+     * earlier batches only while this one is in flight, so it is held. The refusal then frees the connection for the next attempt,
+     * by which their backoffs have ended.
+     */
+    private @Nullable Decision checkRetryOrder(IncomingBatch batch) {
+        RetryOrder order = batch.findRetryOrder();
+        if (order == null || batch.origin == null) {
+            return null;
+        }
+        int checksum = batch.identity.checksum();
+        if (order.hasMissingPredecessor(checksum, batch.origin.arrivalTimeMs())) {
+            boolean isRetry = order.containsBatch(checksum);
+            if (isRetry && canWait(batch, PREDECESSOR_WAIT_MS)) {
+                return Wait.PREDECESSOR;
+            }
+            if (!isRetry || order.getMaxOvertakeCount() < REQUIRED_ATTEMPT_COUNT - 1) {
+                CodeProbes.recordHit("replication.pipelined_batch_refused");
+                return new Reject(PartitionError.EARLIER_BATCH_REFUSED);
+            }
+        }
+        return order.hasHeldPredecessor(checksum) ? Wait.PREDECESSOR : null;
     }
 
     private boolean canWait(IncomingBatch batch, long limitMs) {

@@ -62,6 +62,7 @@ public final class AppendAdmission {
     public void submitBatch(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         long nowMs = replica.getShard().getTimeMs();
         IncomingBatch batch = new IncomingBatch(replica.getId(), source, index, length, timeoutMs, callback, nowMs);
+        batch.recordArrival();
         if (passRunning) {
             batch.copyBytes();
             undecided.add(batch);

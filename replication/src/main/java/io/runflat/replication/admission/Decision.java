@@ -39,7 +39,7 @@ sealed interface Decision {
         LOG_SEARCH,
         /** For the offset at which such a search starts. */
         TIMESTAMP_LOOKUP,
-        /** For an earlier sequence. Unlike the other reasons, this lets the connection's later batches pass. */
+        /** For an earlier batch. Unlike the other reasons, this lets the connection's later batches pass. */
         PREDECESSOR
     }
 }

@@ -10,14 +10,14 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 
 /**
- * Scans the log for the original of a batch whose producer may have expired. Valid for one leader epoch.
+ * Scans the log for the original or the predecessor of a batch whose producer may have expired. Valid for one leader epoch.
  *
  * <p>The original is below the last offset of the expired producers, and not before the first batch that has reached its
  * timestamp. For a batch that was created after the expiration, that range is empty.
  */
 final class ExpiredBatchSearch {
-    /** A range of this size is scanned whatever its timestamps, since some clients assign new ones for a retry. */
-    private static final long SMALL_RANGE_BYTES = 16 << 20;
+    /** The end of the range is scanned whatever its timestamps: for the predecessor, and for a retry with new timestamps. */
+    private static final long TAIL_BYTES = 64 << 20;
 
     /** How far a client's clock may be ahead of a LogAppendTime. */
     private static final long CLOCK_SKEW_MS = 900_000;
@@ -28,6 +28,7 @@ final class ExpiredBatchSearch {
     private long scanOffset;
     private long readBytes;
     private boolean lookupPending;
+    private boolean nextInSequence;
     private Status status = Status.YIELDED;
     private long baseOffset;
     private long logAppendTimeMs;
@@ -41,8 +42,8 @@ final class ExpiredBatchSearch {
     /** Skips the offsets that are too old for {@code batch}, and then runs {@code onComplete}, unless there is no need. */
     void skipOlderBatches(IncomingBatch batch, boolean hasLogAppendTime, Runnable onComplete) {
         // Every new producer starts at sequence 0.
-        if (batch.identity.baseSequence() != 0
-                && log.getRanges().estimateBytes(log.getStartOffset(), endOffset) <= SMALL_RANGE_BYTES) {
+        long tailOffset = batch.identity.baseSequence() == 0 ? endOffset : findTailOffset();
+        if (tailOffset <= log.getStartOffset()) {
             return;
         }
         long timestampMs = Math.min(
@@ -50,14 +51,20 @@ final class ExpiredBatchSearch {
                 RecordBatches.getMaxTimestamp(batch.source, batch.index));
         lookupPending = true;
         log.findBatchByTimestamp(timestampMs - (hasLogAppendTime ? CLOCK_SKEW_MS : 0), 0, lookup -> {
-            scanOffset = switch (lookup) {
+            long timestampOffset = switch (lookup) {
                 case BatchLookup.Found(byte[] found) -> RecordBatches.getBaseOffset(Unpooled.wrappedBuffer(found), 0);
                 case BatchLookup.NotFound _ -> endOffset;
                 case BatchLookup.Failed _ -> 0;
             };
+            scanOffset = Math.min(timestampOffset, tailOffset);
             lookupPending = false;
             onComplete.run();
         });
+    }
+
+    /** Returns whether the batch continues the last one of its producer that the scan has read. */
+    boolean isNextInSequence() {
+        return nextInSequence;
     }
 
     boolean isLookupPending() {
@@ -102,13 +109,34 @@ final class ExpiredBatchSearch {
         return status;
     }
 
+    private long findTailOffset() {
+        long lowOffset = log.getStartOffset();
+        long highOffset = endOffset;
+        while (lowOffset < highOffset) {
+            long middleOffset = (lowOffset + highOffset) >>> 1;
+            if (log.getRanges().estimateBytes(middleOffset, endOffset) <= TAIL_BYTES) {
+                highOffset = middleOffset;
+            } else {
+                lowOffset = middleOffset + 1;
+            }
+        }
+        return highOffset;
+    }
+
     /** A client that restarts its sequences starts at 0, so that batch needs the same timestamps. */
     private void inspectBatch(IncomingBatch batch, ByteBuf source, int index) {
         scanOffset = RecordBatches.getEndOffset(source, index);
-        if (RecordBatches.getProducerId(source, index) != batch.identity.producerId()
-                || RecordBatches.getProducerEpoch(source, index) != batch.identity.producerEpoch()
-                || RecordBatches.getBaseSequence(source, index) != batch.identity.baseSequence()
-                || RecordBatches.getLastOffsetDelta(source, index) + 1 != batch.recordCount) {
+        if (RecordBatches.getProducerId(source, index) != batch.identity.producerId()) {
+            return;
+        }
+        short producerEpoch = RecordBatches.getProducerEpoch(source, index);
+        int baseSequence = RecordBatches.getBaseSequence(source, index);
+        int recordCount = RecordBatches.getLastOffsetDelta(source, index) + 1;
+        nextInSequence = batch.identity.baseSequence() >= 0
+                && batch.identity.compareSequence(producerEpoch, baseSequence + recordCount) == 0;
+        if (producerEpoch != batch.identity.producerEpoch()
+                || baseSequence != batch.identity.baseSequence()
+                || recordCount != batch.recordCount) {
             return;
         }
         // A batch that compaction has shortened can only be compared by its header.

@@ -9,6 +9,7 @@ import io.runflat.replication.AppendOrigin;
 import io.runflat.replication.BatchIdentity;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.RefusalHistory;
+import io.runflat.replication.RetryOrder;
 import org.jspecify.annotations.Nullable;
 
 /** One append, from its arrival to its result. It records every result in the connection's {@code RefusalHistory}. */
@@ -90,6 +91,18 @@ final class IncomingBatch implements AppendCallback {
         }
     }
 
+    @Nullable
+    RetryOrder findRetryOrder() {
+        return origin != null && isForwardable() ? origin.refusals().findRetryOrder(partitionId) : null;
+    }
+
+    void recordArrival() {
+        RetryOrder order = findRetryOrder();
+        if (origin != null && order != null) {
+            order.recordArrival(identity.checksum(), origin.arrivalTimeMs(), origin.responseTimeMs());
+        }
+    }
+
     boolean overtakesRetry() {
         return origin != null && origin.refusals().overtakesRetry(partitionId, identity, origin);
     }
@@ -106,6 +119,10 @@ final class IncomingBatch implements AppendCallback {
     }
 
     void rejectBatch(PartitionError error, int leaderEpoch) {
+        RetryOrder order = findRetryOrder();
+        if (order != null && error == PartitionError.EARLIER_BATCH_REFUSED) {
+            order.recordOvertake(identity.checksum());
+        }
         if (origin != null
                 && error != PartitionError.INVALID_PRODUCER_EPOCH
                 && error != PartitionError.TOPIC_RULE_VIOLATED) {

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.runflat.common.BatchSink;
 import io.runflat.common.RecordBatches;
+import io.runflat.replication.BatchIdentity;
 import io.runflat.storage.PartitionLog;
+import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
 
 /**
@@ -128,13 +130,23 @@ final class StoredBatchSearch implements BatchSink {
 
     /**
      * Clients that assign new timestamps for a retry send one batch at a time. So a batch that is older than the remembered
-     * ones is a retry only if its timestamps are the same too.
+     * ones is a retry only if its timestamps are the same too. So is a batch at sequence 0 that has a successor.
      */
     private void compareContent(ByteBuf stored) {
-        boolean isSame = hasSameContent(batch, stored, isOffsetKnown);
+        boolean isSame = !isRestartedSequence(stored) && hasSameContent(batch, stored, isOffsetKnown);
         status = isSame ? Status.SAME_CONTENT : Status.OTHER_CONTENT;
         baseOffset = RecordBatches.getBaseOffset(stored, 0);
         logAppendTimeMs = Decision.readLogAppendTime(stored, 0);
+    }
+
+    private boolean isRestartedSequence(ByteBuf stored) {
+        BatchIdentity identity = batch.identity;
+        return identity.baseSequence() == 0
+                && RecordBatches.getBaseTimestamp(stored, 0)
+                        != RecordBatches.getBaseTimestamp(batch.source, batch.index)
+                && log.getProducerHistory()
+                                .classifyBatch(identity.producerId(), identity.producerEpoch(), batch.recordCount, 1)
+                        != ProducerHistory.NEXT_IN_SEQUENCE;
     }
 
     /** {@code stored} holds one batch at index 0. */

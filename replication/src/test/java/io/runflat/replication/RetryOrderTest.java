@@ -1,0 +1,117 @@
+package io.runflat.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
+import io.runflat.replication.TestBroker.AppendResult;
+import io.runflat.replication.admission.AdmissionRules;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A client without idempotence retries batches 1 to 3, which were refused for too few replicas, in another order. */
+class RetryOrderTest {
+    private final TestCluster cluster = new TestCluster();
+    private final TestBroker leader = cluster.getBroker(1);
+    private final Map<Long, ByteBuf> batches = new HashMap<>();
+    private long connectionId = 1;
+
+    @BeforeEach
+    void refuseBatches() {
+        leader.clientsReverseRetries = true;
+        leader.grantLease(60_000);
+        cluster.commitIsr(1);
+        assertThat(sendBatches(1, 2, 3)).doesNotContain(PartitionError.NONE);
+    }
+
+    @Test
+    void pipelinedRetriesAreStoredInTheirOriginalOrder() {
+        restoreIsr();
+
+        assertThat(sendBatches(3, 2, 1, 4)).containsOnly(PartitionError.NONE);
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void orderOutlastsFurtherRefusals() {
+        cluster.scheduler.runForMs(1_000);
+        sendBatches(3, 2, 1, 4);
+        for (int attempt = 0; attempt < 10; attempt++) {
+            cluster.scheduler.runForMs(1_000);
+            assertThat(sendBatches(4)).containsOnly(PartitionError.NOT_ENOUGH_REPLICAS);
+        }
+        restoreIsr();
+        assertThat(sendBatches(4)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+        sendBatches(4, 3, 2, 1);
+
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void retryIsRefusedUntilItsPredecessorsAreStored() {
+        restoreIsr();
+        assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+        assertThat(sendBatches(2)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+        LongStream.of(1, 2, 3).forEach(this::sendBatches);
+
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void retriesPassAnAbandonedBatchInOrder() {
+        restoreIsr();
+        for (int attempt = 1; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+            assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+        }
+
+        assertThat(sendBatches(3, 2, 4)).containsOnly(PartitionError.NONE);
+        assertThat(leader.readCommitted()).containsExactly(2L, 3L, 4L);
+    }
+
+    @Test
+    void newBatchDoesNotPassRetriesThatWaitForAnAbandonedBatch() {
+        restoreIsr();
+
+        assertThat(sendBatches(3, 2, 4, 5)).containsOnly(PartitionError.NONE);
+        assertThat(leader.readCommitted()).containsExactly(2L, 3L, 4L, 5L);
+    }
+
+    @Test
+    void clientWithoutRetriesContinuesAtOnce() {
+        restoreIsr();
+
+        assertThat(sendBatches(4, 5)).containsOnly(PartitionError.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "reversed-retries", withExceptions = AssertionError.class)
+    void retriesOnAnotherConnectionKeepTheirOrder() {
+        restoreIsr();
+        connectionId++;
+        sendBatches(3, 2, 1);
+
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    private void restoreIsr() {
+        cluster.commitIsr(1, 2, 3);
+        cluster.scheduler.runForMs(100);
+    }
+
+    /** All batches are in flight together. */
+    private List<PartitionError> sendBatches(long... values) {
+        List<AppendResult> results = LongStream.of(values)
+                .mapToObj(value -> batches.computeIfAbsent(
+                        value, _ -> leader.createBatch(value, RecordBatches.NO_PRODUCER_ID, -1, -1)))
+                .map(batch -> leader.appendBatch(batch.copy(), connectionId))
+                .toList();
+        return results.stream()
+                .map(result -> cluster.waitForResult(result).error)
+                .toList();
+    }
+}
