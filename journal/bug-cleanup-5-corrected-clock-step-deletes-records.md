@@ -7,8 +7,7 @@ A tester (a model) stepped all clocks back by 4 days for 5 s, and a later restar
 **Fix.** A write time is never lowered, and a new one does not follow a backward step of a quorum. A forward step of a quorum raises the stored times and starts a checkpoint, since it may be a correction.
 A future write time no longer needs lowering: an extent also expires by its age on the monotonic clock, or with any later extent. Compaction uses that age too.
 
-**Still open.** A forward step of most clocks while the broker is down looks like downtime. Not counting downtime would close it, but a broker that returns after two days and leads would then
-keep two more days on all replicas. `RetentionClockTest.forwardStepDuringDowntimeDeletesNothingEarly` is expected to fail.
+A step while the broker is down has [its own entry](bug-l7-clock-step-during-downtime.md).
 
 **Tests.** `RetentionClockTest`: `correctedBackwardStepDoesNotLowerAWriteTime`, `batchWrittenDuringABackwardStepKeepsItsRetentionTime`, `forwardStepOfAllClocksDeletesNothingEarlyAfterARestart`, and the two
 `futureWriteTime` tests.

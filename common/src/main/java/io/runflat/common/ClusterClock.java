@@ -1,12 +1,13 @@
 package io.runflat.common;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.runflat.common.StepHistory.Step;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time for decisions that delete data: a vote among the wall clocks of this node and the nodes that it talks to. A
@@ -21,7 +22,6 @@ public final class ClusterClock {
 
     private static final long READING_TIMEOUT_MS = 5_000;
     private static final long MIN_STEP_MS = 1_000;
-    private static final int MAX_STEP_COUNT = 64;
 
     /** Another node's clock showed {@code wallClockMs} between two times on the local monotonic clock. */
     private record Reading(long wallClockMs, long requestMs, long responseMs) {
@@ -34,16 +34,20 @@ public final class ClusterClock {
         }
     }
 
-    /** The voted time was {@code offsetMs} ahead of the monotonic clock until it stepped forward at {@code endMs}. */
-    private record Step(long offsetMs, long endMs) {}
-
     private final Clock clock;
     private final int minClockCount;
     private final Map<String, Reading> readings = new HashMap<>();
 
-    /** Ascending in both components. */
-    private final Deque<Step> steps = new ArrayDeque<>();
+    /** The steps of the upper bound. */
+    private final StepHistory steps = new StepHistory();
 
+    /** The steps by which a quorum has passed earlier write times, also before the first vote of this process. */
+    private final StepHistory quorumSteps = new StepHistory();
+
+    /** The steps from before the first vote that each node has last reported. */
+    private final Map<String, List<Step>> reportedSteps = new HashMap<>();
+
+    private long firstVoteMs = Long.MAX_VALUE;
     private boolean hasVoted;
     private boolean confirmed;
     private long voteTimeMs;
@@ -65,10 +69,52 @@ public final class ClusterClock {
         this.minClockCount = minClockCount;
     }
 
+    /** Returns a vote of {@code clock} alone, which detects its steps from now on. */
+    public static ClusterClock createLocal(Clock clock) {
+        ClusterClock local = new ClusterClock(clock, 1);
+        local.updateVote();
+        return local;
+    }
+
     /** Adds the wall-clock time with which {@code node} answered a request that was sent at {@code requestTimeNanos}. */
     public synchronized void addReading(String node, long wallClockMs, long requestTimeNanos) {
         readings.put(
                 node, new Reading(wallClockMs, Math.floorDiv(requestTimeNanos, 1_000_000), clock.getMonotonicMs()));
+    }
+
+    /**
+     * Adds the result of {@link #listSteps} with which {@code node} answered a request that was sent at {@code
+     * requestTimeNanos}. A step from before this process's first vote looks like downtime. It is adopted once two nodes
+     * report it, or one if a vote needs only one other clock.
+     */
+    public synchronized void addSteps(String node, @Nullable List<ClockStep> nodeSteps, long requestTimeNanos) {
+        reportedSteps.remove(node);
+        if (nodeSteps == null) {
+            return;
+        }
+        // With this origin, a step that returns from a peer never has a lower offset or a later end than the original.
+        long requestMs = Math.floorDiv(requestTimeNanos, 1_000_000);
+        List<Step> missedSteps = nodeSteps.stream()
+                .map(step -> new Step(step.unsteppedTimeMs() - requestMs, requestMs - step.ageMs()))
+                .filter(step -> step.endMs() <= firstVoteMs)
+                .toList();
+        for (List<Step> otherSteps : minClockCount <= 2 ? List.of(missedSteps) : reportedSteps.values()) {
+            for (Step other : otherSteps) {
+                missedSteps.forEach(step -> quorumSteps.addStep(
+                        Math.max(step.offsetMs(), other.offsetMs()), Math.min(step.endMs(), other.endMs())));
+            }
+        }
+        reportedSteps.put(node, missedSteps);
+    }
+
+    /** Returns the known forward steps of a quorum, or null if there is none. */
+    public synchronized @Nullable List<ClockStep> listSteps() {
+        updateVote();
+        List<ClockStep> known = quorumSteps
+                .findRecentSteps(voteTimeMs, Long.MAX_VALUE)
+                .map(step -> new ClockStep(voteTimeMs + step.offsetMs(), voteTimeMs - step.endMs()))
+                .toList();
+        return known.isEmpty() ? null : known;
     }
 
     /** Returns whether enough clocks are known for a vote. */
@@ -111,14 +157,22 @@ public final class ClusterClock {
         if (!confirmed) {
             return Long.MIN_VALUE;
         }
-        long nowMs = lowerBoundMs;
-        for (Step step : steps) {
-            if (voteTimeMs - step.endMs() < retentionMs) {
-                nowMs = Math.min(nowMs, voteTimeMs + step.offsetMs());
-                break;
-            }
-        }
+        long nowMs = steps.findRecentSteps(voteTimeMs, retentionMs)
+                .mapToLong(step -> voteTimeMs + step.offsetMs())
+                .reduce(lowerBoundMs, Math::min);
         return Math.max(nowMs, 0) - retentionMs;
+    }
+
+    /**
+     * Returns whether {@code writeTimeMs} may be from before a step, and is younger than {@code retentionMs} without it.
+     * Such a write has not expired, whatever {@link #getExpirationCutoffMs} returns.
+     */
+    public synchronized boolean isRetainedBeforeStep(long writeTimeMs, long retentionMs) {
+        long nowMs = clock.getMonotonicMs();
+        return quorumSteps
+                .findRecentSteps(nowMs, retentionMs)
+                .mapToLong(step -> nowMs + step.offsetMs() - writeTimeMs)
+                .anyMatch(ageMs -> ageMs > -READING_TIMEOUT_MS && ageMs <= retentionMs);
     }
 
     /** Returns by how much each known clock is ahead of their median. */
@@ -146,6 +200,7 @@ public final class ClusterClock {
             upperBoundOffsetMs = sortReadings(reading -> reading.getUpperBoundMs(nowMs))[quorumSize - 1] - nowMs;
             recordStep();
             updateWriteOffsets(lowerBoundMs - nowMs);
+            firstVoteMs = Math.min(firstVoteMs, nowMs);
             hasVoted = true;
         }
     }
@@ -158,6 +213,7 @@ public final class ClusterClock {
         highestLowerOffsetMs = Math.max(highestLowerOffsetMs, lowerOffsetMs);
         lowestWriteOffsetMs = Math.min(lowestWriteOffsetMs, getWriteOffsetMs());
         if (lowerOffsetMs - lowestWriteOffsetMs >= MIN_STEP_MS) {
+            quorumSteps.addStep(lowestWriteOffsetMs, voteTimeMs);
             totalStepMs += getWriteOffsetMs() - lowestWriteOffsetMs;
             lowestWriteOffsetMs = getWriteOffsetMs();
         }
@@ -170,14 +226,10 @@ public final class ClusterClock {
     private void recordStep() {
         if (!hasVoted || upperBoundOffsetMs < offsetSinceLastStepMs) {
             offsetSinceLastStepMs = upperBoundOffsetMs;
-            steps.removeIf(step -> step.offsetMs() >= upperBoundOffsetMs);
+            steps.removeStepsFrom(upperBoundOffsetMs);
         } else if (upperBoundOffsetMs - offsetSinceLastStepMs >= MIN_STEP_MS) {
-            steps.addLast(new Step(offsetSinceLastStepMs, voteTimeMs));
+            steps.addStep(offsetSinceLastStepMs, voteTimeMs);
             offsetSinceLastStepMs = upperBoundOffsetMs;
-            if (steps.size() > MAX_STEP_COUNT) {
-                long lowestOffsetMs = steps.removeFirst().offsetMs();
-                steps.addFirst(new Step(lowestOffsetMs, steps.removeFirst().endMs()));
-            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.controller;
 
+import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -45,6 +46,7 @@ public final class Controller {
     private final MetadataFeed feed = new MetadataFeed(committed);
     private final HeartbeatService heartbeats;
     private final RequestService requests;
+    private final ClusterClock localClock;
 
     private final BrokerHistories brokerHistories;
     private @Nullable ActiveController active;
@@ -69,6 +71,7 @@ public final class Controller {
             Consumer<String> onFatalError) {
         this.config = config;
         this.loop = loop;
+        this.localClock = ClusterClock.createLocal(loop.getClock());
         this.transport = transport;
         this.log = log;
         this.random = random;
@@ -119,8 +122,8 @@ public final class Controller {
 
     private ControllerStatus answerHeartbeat(Heartbeat heartbeat) {
         return handleHeartbeat(heartbeat)
-                .addClockReading(
-                        new ControllerStatus.ClockReading(loop.getClock().getWallClockMs(), heartbeat.sendTimeNanos()));
+                .addClockReading(new ControllerStatus.ClockReading(
+                        loop.getClock().getWallClockMs(), heartbeat.sendTimeNanos(), localClock.listSteps()));
     }
 
     private ControllerStatus handleHeartbeat(Heartbeat heartbeat) {

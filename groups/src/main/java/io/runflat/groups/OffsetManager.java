@@ -194,7 +194,10 @@ final class OffsetManager {
         }
         long retentionMs = offset.retentionMs() < 0 ? config.offsetsRetentionMs() : offset.retentionMs();
         long cutoffMs = cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs);
-        return Math.max(offset.commitTimestampMs(), retentionStartMs) <= cutoffMs && !subscribed.test(topic.name());
+        long startMs = Math.max(offset.commitTimestampMs(), retentionStartMs);
+        return startMs <= cutoffMs
+                && !subscribed.test(topic.name())
+                && !clock.isRetainedBeforeStep(startMs, retentionMs);
     }
 
     private GroupError admitCommit(CommitRequest request) {

@@ -80,6 +80,10 @@ public final class GroupCluster {
     }
 
     int addBroker(int memoryBytes) {
+        return addBroker(memoryBytes, new ControllerClocks());
+    }
+
+    int addBroker(int memoryBytes, ControllerClocks controllerClocks) {
         int brokerId = brokers.size();
         processes.add(scheduler.createProcess("broker-" + brokerId));
         EventLoop loop = processes.getLast().createLoop("shard");
@@ -92,7 +96,7 @@ public final class GroupCluster {
                 TopicDefaults.STANDARD,
                 shard,
                 new FakeController(),
-                new ControllerClocks().startClusterClock(processes.getLast()),
+                controllerClocks.startClusterClock(processes.getLast()),
                 scheduler.createRandom()));
         return brokerId;
     }

@@ -17,6 +17,7 @@ import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.MemberIdentity;
+import io.runflat.testkit.ControllerClocks;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -136,6 +137,20 @@ class OffsetsTest {
         cluster.commitOffset(ORDERS_0, 5);
         cluster.processes.get(coordinatorId).shiftWallClock(1_000 * RETENTION_MS);
         cluster.moveCoordinator(coordinatorId);
+        cluster.runForMs(RETENTION_MS - CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
+        cluster.runForMs(3 * CHECK_INTERVAL_MS);
+        assertThat(cluster.fetchOffsets()).isEmpty();
+    }
+
+    @Test
+    void forwardStepBeforeTheStartOfTheCoordinatorExpiresNoOffsetEarly() {
+        ControllerClocks controllerClocks = new ControllerClocks();
+        controllerClocks.startClusterClock(cluster.processes.getFirst());
+        cluster.commitOffset(ORDERS_0, 5);
+        long stepMs = 1_000 * RETENTION_MS;
+        controllerClocks.setErrorsMs(stepMs, stepMs, stepMs);
+        cluster.moveCoordinator(cluster.addBroker(GroupCluster.MEMORY_BYTES, controllerClocks));
         cluster.runForMs(RETENTION_MS - CHECK_INTERVAL_MS);
         assertThat(cluster.fetchOffsets()).containsOnlyKeys(ORDERS_0);
         cluster.runForMs(3 * CHECK_INTERVAL_MS);

@@ -161,20 +161,23 @@ final class RetentionClockTest {
         assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS);
     }
 
-    @Test
-    void forwardStepOfAllClocksDeletesNothingEarlyAfterARestart() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardStepOfAllClocksDeletesNothingEarlyAfterARestart(boolean controllersRestart) {
         commitBatch(0);
         storage.scheduler.runForMs(TOLERANCE_MS);
         forceCheckpoint();
         setAllClockErrors(YEAR_MS);
         storage.scheduler.runForMs(5_000);
         storage.wallClockErrorMs = YEAR_MS;
+        if (controllersRestart) {
+            storage.controllerClocks.restartControllers();
+        }
 
         assertExpiresAfterRestart(RETENTION_MS - TOLERANCE_MS - 5_000);
     }
 
     @Test
-    @ExpectedToFail("A forward step of most clocks during downtime expires records early")
     void forwardStepDuringDowntimeDeletesNothingEarly() {
         commitBatch(0);
         storage.scheduler.runForMs(TOLERANCE_MS);
@@ -185,6 +188,64 @@ final class RetentionClockTest {
         storage.scheduler.runForMs(TOLERANCE_MS);
 
         assertThat(log.getStartOffset()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {RETENTION_MS / 2, YEAR_MS})
+    void batchFromBeforeAStepDuringDowntimeExpiresOnTime(long stepMs) {
+        commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS / 4);
+        forceCheckpoint();
+        storage.wallClockErrorMs = stepMs;
+        storage.controllerClocks.setErrorsMs(stepMs, stepMs, stepMs);
+
+        assertExpiresAfterRestart(RETENTION_MS * 3 / 4);
+    }
+
+    @Test
+    @ExpectedToFail("A forward step of most clocks that no running node has seen expires records early")
+    void forwardStepWhileAllNodesAreDownDeletesNothingEarly() {
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        storage.wallClockErrorMs = YEAR_MS;
+        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
+        storage.controllerClocks.restartControllers();
+        restartStorage();
+        storage.scheduler.runForMs(TOLERANCE_MS);
+
+        assertThat(log.getStartOffset()).isZero();
+    }
+
+    @Test
+    void stepOfOneControllerDuringDowntimeDelaysNothing() {
+        storage.controllerClocks.setErrorsMs(-RETENTION_MS / 2, 0, 0);
+        storage.controllerClocks.restartControllers();
+        commitBatch(0);
+        storage.scheduler.runForMs(RETENTION_MS * 3 / 4);
+        forceCheckpoint();
+        storage.controllerClocks.setErrorsMs(0, 0, 0);
+
+        assertExpiresAfterRestart(RETENTION_MS / 4);
+    }
+
+    /** So a step survives a rolling restart of all nodes. */
+    @Test
+    void brokerPassesOnAStepThatItHasOnlyLearned() {
+        storage.scheduler.runForMs(1_000);
+        long writeTimeMs = storage.clusterClock.getWriteTimeMs();
+        storage.wallClockErrorMs = YEAR_MS;
+        storage.controllerClocks.setErrorsMs(YEAR_MS, YEAR_MS, YEAR_MS);
+        restartStorage();
+        ClusterClock restarted = new ClusterClock(storage.process, 3);
+
+        restarted.addSteps("broker-1", storage.clusterClock.listSteps(), storage.process.getMonotonicNanos());
+        restarted.addSteps("broker-1", storage.clusterClock.listSteps(), storage.process.getMonotonicNanos());
+        assertThat(restarted.isRetainedBeforeStep(writeTimeMs, RETENTION_MS)).isFalse();
+        restarted.addSteps("broker-2", storage.clusterClock.listSteps(), storage.process.getMonotonicNanos());
+        assertThat(restarted.isRetainedBeforeStep(writeTimeMs, RETENTION_MS)).isTrue();
+        storage.scheduler.runForMs(RETENTION_MS);
+        assertThat(restarted.isRetainedBeforeStep(writeTimeMs, RETENTION_MS)).isFalse();
     }
 
     @Test

@@ -1,12 +1,41 @@
 package io.runflat.testkit;
 
+import io.runflat.common.Clock;
 import io.runflat.common.ClusterClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Supplies the clock readings of controllers to a test that runs none. */
 public final class ControllerClocks {
     private static final long READING_INTERVAL_MS = 200;
 
+    private final List<ClusterClock> localClocks = new ArrayList<>();
     private long[] errorsMs = {0, 0, 0};
+    private long correctTimeMs;
+
+    private final class ControllerClock implements Clock {
+        private final int index;
+
+        ControllerClock(int index) {
+            this.index = index;
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            return TimeUnit.MILLISECONDS.toNanos(correctTimeMs);
+        }
+
+        @Override
+        public long getWallClockMs() {
+            return correctTimeMs + errorsMs[index];
+        }
+    }
+
+    /** The controllers forget the steps of their clocks. */
+    public void restartControllers() {
+        localClocks.clear();
+    }
 
     /** Sets how far the clock of each reachable controller is ahead. */
     public void setErrorsMs(long... newErrorsMs) {
@@ -18,9 +47,14 @@ public final class ControllerClocks {
         ClusterClock clock = new ClusterClock(process, 3);
         long offsetMs = process.getWallClockMs() - process.getMonotonicMs();
         Runnable addReadings = () -> {
+            correctTimeMs = process.getMonotonicMs() + offsetMs;
             for (int index = 0; index < errorsMs.length; index++) {
-                long timeMs = process.getMonotonicMs() + offsetMs + errorsMs[index];
-                clock.addReading("controller-" + index, timeMs, process.getMonotonicNanos());
+                if (index == localClocks.size()) {
+                    localClocks.add(ClusterClock.createLocal(new ControllerClock(index)));
+                }
+                String node = "controller-" + index;
+                clock.addSteps(node, localClocks.get(index).listSteps(), process.getMonotonicNanos());
+                clock.addReading(node, correctTimeMs + errorsMs[index], process.getMonotonicNanos());
             }
         };
         addReadings.run();

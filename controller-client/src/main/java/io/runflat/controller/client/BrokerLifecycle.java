@@ -255,6 +255,7 @@ public final class BrokerLifecycle {
         public void onControllerStatus(int nodeId, @Nullable ControllerStatus status) {
             ControllerStatus.ClockReading reading = status == null ? null : status.clockReading();
             if (reading != null) {
+                clusterClock.addSteps("controller-" + nodeId, reading.steps(), reading.requestTimeNanos());
                 clusterClock.addReading("controller-" + nodeId, reading.wallClockMs(), reading.requestTimeNanos());
             }
         }

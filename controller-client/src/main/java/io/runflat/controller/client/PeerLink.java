@@ -149,6 +149,7 @@ final class PeerLink implements ControllerLink.Listener {
         remainingSilenceMs = UNREACHABLE_SILENCE_MS;
         fencedVersion = response.senderFenced() ? response.metadataVersion() : -1;
         probeDelays.addSample(loop.getClock().getMonotonicNanos() - response.requestTimeNanos());
+        clusterClock.addSteps(clockName, response.clockSteps(), response.requestTimeNanos());
         clusterClock.addReading(clockName, response.wallClockMs(), response.requestTimeNanos());
     }
 

@@ -266,7 +266,8 @@ public final class PeerMonitor {
                                 probe.sendTimeNanos(),
                                 loop.getClock().getWallClockMs(),
                                 image.version(),
-                                sender == null || sender.fenced()));
+                                sender == null || sender.fenced(),
+                                clusterClock.listSteps()));
             }
         }
 

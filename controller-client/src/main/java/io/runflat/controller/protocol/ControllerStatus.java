@@ -1,7 +1,9 @@
 package io.runflat.controller.protocol;
 
+import io.runflat.common.ClockStep;
 import io.runflat.common.Endpoint;
 import io.runflat.common.codec.MessageCodec;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +56,15 @@ public record ControllerStatus(
             long requiredVersion,
             @Nullable Long durationNanos) {}
 
-    /** The controller's wall clock when it answered the heartbeat with that {@link Heartbeat#sendTimeNanos}. */
-    public record ClockReading(long wallClockMs, long requestTimeNanos) {}
+    /**
+     * The controller's wall clock when it answered the heartbeat with that {@link Heartbeat#sendTimeNanos}.
+     *
+     * @param steps null if the controller has seen none, and from releases up to 0.2.0
+     */
+    public record ClockReading(
+            long wallClockMs,
+            long requestTimeNanos,
+            @Nullable List<ClockStep> steps) {}
 
     public ControllerStatus addLease(Lease newLease) {
         return new ControllerStatus(

@@ -1,6 +1,8 @@
 package io.runflat.controller.protocol;
 
+import io.runflat.common.ClockStep;
 import io.runflat.common.codec.MessageCodec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +15,18 @@ import org.jspecify.annotations.Nullable;
 public record PeerProbe(int brokerId, long sendTimeNanos, byte @Nullable [] padding) {
     public static final MessageCodec<PeerProbe> CODEC = MessageCodec.create(PeerProbe.class);
 
-    /** @param senderFenced whether the probe's sender is fenced or unknown at the responder's {@code metadataVersion} */
+    /**
+     * @param senderFenced whether the probe's sender is fenced or unknown at the responder's {@code metadataVersion}
+     * @param clockSteps null if the responder knows none, and from releases up to 0.2.0
+     */
     public record Response(
             long formationId,
             int brokerId,
             long requestTimeNanos,
             long wallClockMs,
             long metadataVersion,
-            boolean senderFenced) {
+            boolean senderFenced,
+            @Nullable List<ClockStep> clockSteps) {
         public static final MessageCodec<Response> CODEC = MessageCodec.create(Response.class);
     }
 }

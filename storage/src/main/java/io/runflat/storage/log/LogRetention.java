@@ -35,7 +35,7 @@ final class LogRetention {
         for (Extent extent : state.extents.getExtents()) {
             Segment segment = extent.segment();
             if (log.commitTimes.getMinAgeMs(extent.endOffset()) > retentionMs
-                    || segment.getRetentionStartMs(times.getWriteTimeMs()) < times.getCutoffMs(retentionMs)) {
+                    || times.isExpired(segment, retentionMs)) {
                 endOffset = extent.endOffset();
             } else if (extent.isHeld() && segment.writeTimeMs() <= times.getWriteTimeMs()) {
                 break;

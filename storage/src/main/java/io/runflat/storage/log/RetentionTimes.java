@@ -1,6 +1,7 @@
 package io.runflat.storage.log;
 
 import io.runflat.common.ClusterClock;
+import io.runflat.storage.segment.Segment;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -31,8 +32,9 @@ final class RetentionTimes {
         return writeTimeMs != ClusterClock.UNKNOWN_TIME_MS;
     }
 
-    /** See {@link ClusterClock#getExpirationCutoffMs}. */
-    long getCutoffMs(long retentionMs) {
-        return cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs);
+    boolean isExpired(Segment segment, long retentionMs) {
+        return segment.getRetentionStartMs(writeTimeMs)
+                        < cutoffsByRetentionMs.computeIfAbsent(retentionMs, clock::getExpirationCutoffMs)
+                && !clock.isRetainedBeforeStep(segment.writeTimeMs(), retentionMs);
     }
 }
