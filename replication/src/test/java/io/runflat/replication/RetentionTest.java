@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.WorkClass;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Which replica decides on a deletion, and under which settings. */
 class RetentionTest {
+    private static final Path DATA_PATH = Path.of("/data");
+
     private final TestCluster cluster = new TestCluster();
     private final TestBroker first = cluster.getBroker(1);
     private final TestBroker second = cluster.getBroker(2);
@@ -95,6 +99,80 @@ class RetentionTest {
         }
 
         assertThat(first.getLog().getSizeBytes()).isBetween(20_000L, 25_000L + 2 * 4_096);
+    }
+
+    @Test
+    void laggingLogIsDeletedBySizeWhileTheBackgroundBudgetIsExhausted() {
+        writeWithoutCompaction(IntStream.range(0, 400));
+        writeForSeconds(1);
+        // The deficit of this request delays all later background work.
+        first.execute(
+                () -> first.directory.getLogStore(0).requestBudget(WorkClass.REPLAY, Long.MAX_VALUE / 4, () -> {}));
+        renewLeases();
+        writeForSeconds(4);
+
+        assertThat(first.getLog().getSizeBytes()).isBetween(20_000L, 25_000L + 2 * 4_096);
+    }
+
+    /** The budget applies only beside live traffic. */
+    private void writeForSeconds(int durationSeconds) {
+        for (int count = 0; count < 4 * durationSeconds; count++) {
+            cluster.commitValues(encodeRecord(-1, count));
+            cluster.scheduler.runForMs(250);
+        }
+    }
+
+    @Test
+    void fullDirectoryDeletesByTheSizeThatCompactionWouldLeave() {
+        writeWithoutCompaction(IntStream.range(0, 400));
+        replicas.forEach(broker -> broker.fileSystem.setFull(true));
+        resumeCompactionWhenFull();
+
+        assertThat(first.getLog().getSizeBytes()).isBetween(20_000L, 20_000L + 2 * 4_096);
+    }
+
+    @Test
+    void fullDirectoryKeepsALatestValueThatCompactionWouldLeave() {
+        writeWithoutCompaction(IntStream.range(0, 400).map(index -> index == 0 ? -1 : index % 10));
+        replicas.forEach(broker -> broker.fileSystem.setFull(true));
+        resumeCompactionWhenFull();
+
+        assertStartOffsets(0);
+    }
+
+    @Test
+    void fullDirectoryIsCompactedWithinItsReserve() {
+        writeWithoutCompaction(IntStream.range(0, 400).map(index -> index == 0 ? -1 : index % 10));
+        long freeBytes = first.storageConfig.segments().reservedDiskBytes() * 9 / 10;
+        replicas.forEach(broker -> broker.fileSystem.setCapacityBytes(
+                broker.fileSystem.getTotalBytes(DATA_PATH) - broker.fileSystem.getUsableBytes(DATA_PATH) + freeBytes));
+        resumeCompactionWhenFull();
+
+        assertThat(replicas).map(broker -> broker.directory.getHealth()).containsOnly(DirectoryHealth.HEALTHY);
+        assertThat(first.getLog().getSizeBytes()).isLessThan(20_000);
+        assertStartOffsets(0);
+    }
+
+    private void configureCompactedTopic() {
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "retention.bytes", "20000"));
+    }
+
+    private void writeWithoutCompaction(IntStream keys) {
+        configureCompactedTopic();
+        replicas.forEach(broker -> broker.renewsLease = false);
+        cluster.scheduler.runForMs(2_000);
+        cluster.commitValues(keys.mapToLong(key -> encodeRecord(key, 0)).toArray());
+        cluster.scheduler.runForMs(10_000);
+    }
+
+    private void resumeCompactionWhenFull() {
+        cluster.waitUntil(
+                () -> replicas.stream().allMatch(broker -> broker.directory.getHealth() == DirectoryHealth.FULL));
+        renewLeases();
+        cluster.scheduler.runForMs(30_000);
     }
 
     @Test

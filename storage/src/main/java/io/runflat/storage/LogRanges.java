@@ -50,6 +50,9 @@ public interface LogRanges {
     /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
     RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);
 
+    /** Tells the expiry listener that compaction would leave {@code retention.bytes} after {@code endOffset}. */
+    void reportExpiry(long endOffset);
+
     /** No held range at or above this offset is compacted. */
     long getCompactedEndOffset();
 

@@ -27,6 +27,9 @@ public interface RangeWriter {
      */
     void commitRange(@Nullable WriteTimes times, Consumer<Boolean> callback);
 
+    /** Applies to the operations that have not started. */
+    void setWorkClass(WorkClass workClass);
+
     /** Deletes the file and drops the queued operations. Has no effect once the range is replaced. */
     void abortRange();
 }

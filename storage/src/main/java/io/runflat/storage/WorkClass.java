@@ -11,6 +11,11 @@ public enum WorkClass {
     /** Copying absent and corrupt ranges, on the source and on the destination. */
     BACKFILL(4),
     COMPACTION(2),
+    /**
+     * Compaction without which a log outgrows {@code retention.bytes}. Like a flush, it is not limited or charged. It may
+     * write to half of a full directory's reserve.
+     */
+    NEEDED_COMPACTION(1),
     SCRUB(1);
 
     private final int weight;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
@@ -11,6 +12,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.HeldRange;
+import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
@@ -42,6 +44,7 @@ final class CompactionPass {
     private final CompactionPlan plan;
     private final TopicConfig config;
     private final long planTimeNanos;
+    private final long planEndOffset;
     private final List<HeldRange> ranges;
     private final BatchCompactor compactor;
     private final Consumer<Boolean> callback;
@@ -50,6 +53,10 @@ final class CompactionPass {
     private long mapEndOffset;
     private @Nullable OutputSegment segment;
     private @Nullable ScheduledTask stepTimeout;
+    private long measuredInputBytes;
+    private long measuredOutputBytes;
+    private boolean mustRewrite;
+    private boolean hasSkippedRange;
     private boolean finished;
 
     /** {@code callback} receives whether the pass was completed. */
@@ -67,6 +74,7 @@ final class CompactionPass {
         this.plan = plan;
         this.config = replica.getTopic().config();
         this.planTimeNanos = loop.getClock().getMonotonicNanos();
+        this.planEndOffset = log.getCommittedOffset();
         this.ranges = plan.ranges();
         this.compactor = worker.createCompactor(plan);
         this.callback = callback;
@@ -76,8 +84,9 @@ final class CompactionPass {
 
     /** Starts the pass, and continues its first phase. */
     void mapKeys() {
+        mapEndOffset = Math.max(mapEndOffset, log.getStartOffset());
         if (mapEndOffset >= plan.dirtyEndOffset()) {
-            startRewriting();
+            finishMapping();
             return;
         }
         while (ranges.get(rangeIndex).range().endOffset() <= mapEndOffset) {
@@ -86,15 +95,81 @@ final class CompactionPass {
         processChunk(mapEndOffset, (batches, _) -> compactor.mapKeys(batches), (chunk, endOffset) -> {
             mapEndOffset = endOffset;
             if (endOffset < chunk.endOffset()) {
-                startRewriting();
+                finishMapping();
             } else {
                 mapKeys();
             }
         });
     }
 
-    private void startRewriting() {
-        rangeIndex = 0;
+    /** Rewriting may be slower than the writes, or lack space. Retention needs only the sizes that it would leave. */
+    private void finishMapping() {
+        if (needsMeasurement()) {
+            rangeIndex = (int) ranges.stream()
+                    .filter(held -> held.range().endOffset() <= mapEndOffset)
+                    .count();
+            measurePreviousRange();
+        } else {
+            startRewriting(0);
+        }
+    }
+
+    /** A peer that has compacted further may have fewer bytes than this pass would leave, so that prevents a measurement. */
+    private boolean needsMeasurement() {
+        return worker.getWorkClass() == WorkClass.NEEDED_COMPACTION
+                && config.getCleanupPolicy().deletes()
+                && config.retentionBytes() != LogConfig.UNLIMITED
+                && replica.getInfo().leader() == replica.getShard().getBrokerId()
+                && log.getRanges().listHeldRanges().stream()
+                        .allMatch(held -> held.times().compaction().cleanOffset() <= mapEndOffset);
+    }
+
+    private void measurePreviousRange() {
+        OffsetRange previous =
+                rangeIndex == 0 ? null : ranges.get(rangeIndex - 1).range();
+        boolean isAtStart = previous == null || previous.endOffset() <= log.getStartOffset();
+        if (previous != null && !isAtStart && measuredOutputBytes < config.retentionBytes()) {
+            rangeIndex--;
+            measureChunk(previous.startOffset());
+            return;
+        }
+        if (previous != null && !isAtStart && config.equals(replica.getTopic().config())) {
+            CodeProbes.recordHit("compaction.expiry_measured");
+            log.getRanges().reportExpiry(previous.endOffset());
+        }
+        // Only the rewriting lets a later pass map the keys that did not fit.
+        mustRewrite = measuredInputBytes - measuredOutputBytes
+                        > CompactionPlanner.MAX_DIRTY_RETENTION_FRACTION * config.retentionBytes()
+                || (isAtStart && mapEndOffset < plan.dirtyEndOffset());
+        startRewriting(rangeIndex);
+    }
+
+    private void measureChunk(long offset) {
+        processChunk(offset, compactor::filterBatches, (chunk, output) -> {
+            measuredOutputBytes += output.batches().readableBytes();
+            if (chunk.endOffset() < ranges.get(rangeIndex).range().endOffset()) {
+                measureChunk(chunk.endOffset());
+            } else {
+                measuredInputBytes += ranges.get(rangeIndex).sizeBytes();
+                measurePreviousRange();
+            }
+        });
+    }
+
+    /** Returns whether the next pass's measurement would free more space than the rest of this pass. */
+    private boolean shouldYield() {
+        return !mustRewrite
+                && needsMeasurement()
+                && log.getRanges().estimateBytes(planEndOffset, log.getCommittedOffset())
+                        > CompactionPlanner.getLaggingBytes(config);
+    }
+
+    private boolean isDirectoryFull() {
+        return replica.getDirectory().getHealth() == DirectoryHealth.FULL;
+    }
+
+    private void startRewriting(int firstIndex) {
+        rangeIndex = firstIndex;
         startRange();
     }
 
@@ -102,6 +177,7 @@ final class CompactionPass {
         OutputSegment current = segment;
         if (current != null
                 && (rangeIndex == ranges.size()
+                        || isDirectoryFull()
                         || !needsRewriting(ranges.get(rangeIndex))
                         || !current.canMerge(ranges.get(rangeIndex), clock.estimateWriteTimeMs()))) {
             commitSegment(current);
@@ -110,8 +186,8 @@ final class CompactionPass {
         while (rangeIndex < ranges.size() && !needsRewriting(ranges.get(rangeIndex))) {
             rangeIndex++;
         }
-        if (rangeIndex == ranges.size()) {
-            finishPass(true);
+        if (rangeIndex == ranges.size() || (current == null && shouldYield())) {
+            finishPass(!hasSkippedRange);
         } else {
             rewriteChunk(ranges.get(rangeIndex).range().startOffset());
         }
@@ -129,15 +205,16 @@ final class CompactionPass {
             OutputSegment target = segment != null
                     ? segment
                     : new OutputSegment(
-                            log.getRanges().createWriter(chunk.startOffset(), Long.MAX_VALUE, WorkClass.COMPACTION),
+                            log.getRanges().createWriter(chunk.startOffset(), Long.MAX_VALUE, worker.getWorkClass()),
                             plan,
                             config);
             segment = target;
             target.addOutput(input, output);
             worker.writtenBytes.add(output.batches().readableBytes());
+            target.writer.setWorkClass(worker.getWorkClass());
             target.writer.appendData(output.batches(), () -> {
                 if (target.writer.getEndOffset() != chunk.endOffset()) {
-                    finishPass(false);
+                    skipRange(target);
                 } else if (chunk.endOffset() < input.range().endOffset()) {
                     rewriteChunk(chunk.endOffset());
                 } else {
@@ -146,6 +223,19 @@ final class CompactionPass {
                 }
             });
         });
+    }
+
+    /** The output of a later range may fit into the reserve of a full directory, and its replacement frees space. */
+    private void skipRange(OutputSegment current) {
+        if (!isDirectoryFull() || worker.getWorkClass() != WorkClass.NEEDED_COMPACTION) {
+            finishPass(false);
+            return;
+        }
+        current.writer.abortRange();
+        segment = null;
+        hasSkippedRange = true;
+        rangeIndex++;
+        startRange();
     }
 
     private boolean isPolicyUnchanged() {
@@ -184,7 +274,7 @@ final class CompactionPass {
         HeldRange input = ranges.get(rangeIndex);
         restartTimeout();
         log.getRanges()
-                .readRange(offset, input.range().endOffset(), RangeEncoding.BATCHES, WorkClass.COMPACTION, data -> {
+                .readRange(offset, input.range().endOffset(), RangeEncoding.BATCHES, worker.getWorkClass(), data -> {
                     // A repair may have replaced the range with a copy that has other records than the plan assumes.
                     if (finished
                             || !(data instanceof RangeData.Records records)

@@ -1,7 +1,9 @@
 package io.runflat.replication.compaction;
 
 import io.runflat.common.ClusterClock;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.CleanupPolicy;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogConfig;
@@ -16,12 +18,17 @@ import org.jspecify.annotations.Nullable;
 /** Decides what to compact, from the present ranges of one log. */
 final class CompactionPlanner {
     /** Uncompacted bytes do not count for {@code retention.bytes}, so a log above that limit keeps them below this fraction of it. */
-    private static final double MAX_DIRTY_RETENTION_FRACTION = 0.25;
+    static final double MAX_DIRTY_RETENTION_FRACTION = 0.25;
+
+    /** The ranges of a section that a pass may rewrite, of which those from the clean offset to {@code endOffset} are dirty. */
+    private record Backlog(long endOffset, double dirtyBytes, double totalBytes, boolean hasOverdueRange) {}
 
     private final PartitionLog log;
     private final CleanupPolicy policy;
     private final long segmentMs;
+    private final double laggingBytes;
     private final long retentionBytes;
+    private final boolean isDirectoryFull;
     private final ClusterClock clock;
     private final Map<Long, Long> cutoffsByAgeMs = new HashMap<>();
 
@@ -37,6 +44,8 @@ final class CompactionPlanner {
         this.policy = replica.getTopic().config().getCleanupPolicy();
         this.segmentMs = replica.getTopic().config().segmentMs();
         this.retentionBytes = policy.deletes() ? replica.getTopic().config().retentionBytes() : LogConfig.UNLIMITED;
+        this.laggingBytes = getLaggingBytes(replica.getTopic().config());
+        this.isDirectoryFull = replica.getDirectory().getHealth() == DirectoryHealth.FULL;
         this.clock = clock;
         List<HeldRange> ranges = log.getRanges().listHeldRanges();
         this.heldEndOffset = ranges.isEmpty() ? 0 : ranges.getLast().range().endOffset();
@@ -95,13 +104,46 @@ final class CompactionPlanner {
         return null;
     }
 
+    /** Returns the uncompacted bytes from which compaction lags the writes. */
+    static double getLaggingBytes(TopicConfig config) {
+        return 2 * MAX_DIRTY_RETENTION_FRACTION * config.retentionBytes() + config.segmentBytes();
+    }
+
+    /** Returns whether the log exceeds {@code retention.bytes} by uncompacted bytes that cannot wait for the background budget. */
+    static boolean isLagging(ReplicaState replica, ClusterClock clock) {
+        return replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED
+                && new CompactionPlanner(replica, clock, new CleanOffsetHistory()).hasLaggingSection();
+    }
+
+    private boolean hasLaggingSection() {
+        return sections.stream()
+                .map(section -> measureBacklog(section, findCleanOffset(section), 0))
+                .anyMatch(backlog -> exceedsRetention(backlog, laggingBytes));
+    }
+
+    private boolean exceedsRetention(Backlog backlog, double minDirtyBytes) {
+        return retentionBytes != LogConfig.UNLIMITED
+                && backlog.totalBytes() > retentionBytes
+                && backlog.dirtyBytes() > 0
+                && (backlog.dirtyBytes() >= minDirtyBytes || isDirectoryFull);
+    }
+
     /** The last record stays, because some clients reach the end of a log only by reading it. */
     private long limitPurgeOffset(long offset) {
         return Math.min(Math.min(offset, findExpiredOffset()), log.getCommittedOffset() - 1);
     }
 
     private long findDueOffset(List<HeldRange> section, long cleanOffset, long requestedOffset) {
-        boolean isOverdue = cleanOffset < requestedOffset;
+        Backlog backlog = measureBacklog(section, cleanOffset, requestedOffset);
+        boolean isDue = cleanOffset < requestedOffset
+                || backlog.hasOverdueRange()
+                || exceedsRetention(backlog, MAX_DIRTY_RETENTION_FRACTION * retentionBytes)
+                || backlog.dirtyBytes() >= policy.minDirtyRatio() * backlog.totalBytes();
+        return isDue ? backlog.endOffset() : cleanOffset;
+    }
+
+    private Backlog measureBacklog(List<HeldRange> section, long cleanOffset, long requestedOffset) {
+        boolean isOverdue = false;
         long endOffset = cleanOffset;
         double totalBytes = 0;
         double dirtyBytes = 0;
@@ -124,15 +166,13 @@ final class CompactionPlanner {
             }
             totalBytes += (double) held.sizeBytes();
         }
-        isOverdue |= retentionBytes != LogConfig.UNLIMITED
-                && totalBytes > retentionBytes
-                && dirtyBytes >= MAX_DIRTY_RETENTION_FRACTION * retentionBytes;
-        return isOverdue || dirtyBytes >= policy.minDirtyRatio() * totalBytes ? endOffset : cleanOffset;
+        return new Backlog(endOffset, dirtyBytes, totalBytes, isOverdue);
     }
 
     private boolean isOlderThan(HeldRange held, long ageMs) {
         return log.getRanges().getMinAgeMs(held.range().endOffset()) > ageMs
-                || held.times().writeTimeMs() < cutoffsByAgeMs.computeIfAbsent(ageMs, clock::getExpirationCutoffMs);
+                || (held.times().writeTimeMs() < cutoffsByAgeMs.computeIfAbsent(ageMs, clock::getExpirationCutoffMs)
+                        && !clock.isRetainedBeforeStep(held.times().writeTimeMs(), ageMs));
     }
 
     /** Returns no ranges unless the section begins at the log start. */

@@ -1,9 +1,11 @@
 package io.runflat.replication.compaction;
 
 import io.runflat.common.EventLoop;
+import io.runflat.storage.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A broker's compaction thread. It serves one shard at a time, so one key map exists at a time. Thread-safe. */
@@ -16,6 +18,10 @@ public final class CompactionWorker {
     final LongAdder abortedPassCount = new LongAdder();
     final LongAdder readBytes = new LongAdder();
     final LongAdder writtenBytes = new LongAdder();
+
+    /** The logs that outgrow {@code retention.bytes} until they get their pass. */
+    final AtomicInteger laggingLogCount = new AtomicInteger();
+
     private final RecordFilter filter;
     private final int keyMapBytes;
     private final SplittableRandom random;
@@ -32,6 +38,11 @@ public final class CompactionWorker {
 
     public Statistics getStatistics() {
         return new Statistics(passCount.sum(), abortedPassCount.sum(), readBytes.sum(), writtenBytes.sum());
+    }
+
+    /** A lagging log also waits for the passes that have their turn before it, so the class applies to all of them. */
+    WorkClass getWorkClass() {
+        return laggingLogCount.get() > 0 ? WorkClass.NEEDED_COMPACTION : WorkClass.COMPACTION;
     }
 
     /** {@code onGranted} runs on {@code shardLoop}, and must lead to one call of {@link #endTurn}. */

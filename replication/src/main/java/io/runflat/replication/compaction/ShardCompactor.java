@@ -2,6 +2,7 @@ package io.runflat.replication.compaction;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.ClusterClock;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.SlicedWork;
@@ -10,10 +11,12 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 
 /** Finds the replicas of one shard that need a pass, and runs one pass at a time, in that order. Owned by the shard's event loop. */
 public final class ShardCompactor {
@@ -27,6 +30,10 @@ public final class ShardCompactor {
     private final SlicedWork checks;
     private final Map<PartitionId, LogCompactor> logs = new LinkedHashMap<>();
     private final SequencedSet<PartitionId> dueIds = new LinkedHashSet<>();
+
+    /** A subset of {@link #dueIds}. */
+    private final Set<PartitionId> laggingIds = new HashSet<>();
+
     private boolean turnRequested;
 
     public ShardCompactor(
@@ -63,8 +70,12 @@ public final class ShardCompactor {
 
     private void checkLog(PartitionId partitionId) {
         LogCompactor log = logs.get(partitionId);
-        if (log != null && !dueIds.contains(partitionId) && log.planPass() != null) {
+        if (log != null && (dueIds.contains(partitionId) || log.planPass() != null)) {
             dueIds.add(partitionId);
+            if (CompactionPlanner.isLagging(log.replica, clock) && laggingIds.add(partitionId)) {
+                CodeProbes.recordHit("compaction.lagging");
+                worker.laggingLogCount.incrementAndGet();
+            }
             requestTurn();
         }
     }
@@ -91,7 +102,9 @@ public final class ShardCompactor {
     }
 
     private void endTurn() {
-        dueIds.removeFirst();
+        if (laggingIds.remove(dueIds.removeFirst())) {
+            worker.laggingLogCount.decrementAndGet();
+        }
         turnRequested = false;
         worker.endTurn();
         requestTurn();

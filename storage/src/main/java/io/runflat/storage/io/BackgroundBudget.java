@@ -74,6 +74,13 @@ public final class BackgroundBudget {
      * task. Requests of one class are granted in order.
      */
     public void requestBytes(WorkClass workClass, long sizeBytes, Runnable onGranted) {
+        if (workClass == WorkClass.NEEDED_COMPACTION) {
+            synchronized (this) {
+                queues.get(workClass.ordinal()).grantedBytes += sizeBytes;
+            }
+            onGranted.run();
+            return;
+        }
         synchronized (this) {
             ClassQueue queue = queues.get(workClass.ordinal());
             queue.virtualTime = Math.max(queue.virtualTime, virtualTime);

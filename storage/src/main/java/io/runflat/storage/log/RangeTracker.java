@@ -119,6 +119,13 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
+    public void reportExpiry(long endOffset) {
+        if (endOffset > state.getStartOffset()) {
+            log.reportExpiry(endOffset);
+        }
+    }
+
+    @Override
     public long getCompactedEndOffset() {
         return state.extents.getCompactedEndOffset();
     }

@@ -42,7 +42,6 @@ final class ReplacementWriter implements RangeWriter {
     private final JournaledLog log;
     private final DamageTracker damage;
     private final PurgeGuard purgeGuard;
-    private final WorkClass workClass;
     private final DirectoryServices services;
     private final EventLoop loop;
     private final ShardMemory memory;
@@ -51,6 +50,7 @@ final class ReplacementWriter implements RangeWriter {
     private final long limitOffset;
     private final int generation;
     private final Queue<Runnable> operations = new ArrayDeque<>();
+    private WorkClass workClass;
     private Segment segment;
     private boolean aborted;
     private boolean published;
@@ -125,6 +125,11 @@ final class ReplacementWriter implements RangeWriter {
     }
 
     @Override
+    public void setWorkClass(WorkClass workClass) {
+        this.workClass = workClass;
+    }
+
+    @Override
     public void abortRange() {
         if (!aborted && !published) {
             aborted = true;
@@ -153,6 +158,14 @@ final class ReplacementWriter implements RangeWriter {
         }
     }
 
+    /** Runs on the background loop. The other half of the reserve stays for flushes and checkpoints. */
+    private boolean fitsIntoReserve(int sizeBytes) throws IOException {
+        long usableBytes = services.context()
+                .fileSystem()
+                .getUsableBytes(services.context().path());
+        return usableBytes - sizeBytes >= services.context().config().segments().reservedDiskBytes() / 2;
+    }
+
     /** {@code callback} receives null if the disk is full or the result is no longer needed. Then the next operation starts. */
     private <T> void runFileOperation(int sizeBytes, FileOperation<T> operation, Consumer<@Nullable T> callback) {
         Consumer<@Nullable T> completion = result -> loop.execute(() -> {
@@ -162,12 +175,17 @@ final class ReplacementWriter implements RangeWriter {
                 operations.element().run();
             }
         });
-        if (!isWritable() || services.context().status().isFull()) {
+        boolean isFull = services.context().status().isFull();
+        if (!isWritable() || (isFull && workClass != WorkClass.NEEDED_COMPACTION)) {
             completion.accept(null);
             return;
         }
         AtomicReference<@Nullable T> result = new AtomicReference<>();
-        IoTask task = () -> result.set(operation.runOperation(services.segmentWriter()));
+        IoTask task = () -> {
+            if (!isFull || fitsIntoReserve(sizeBytes)) {
+                result.set(operation.runOperation(services.segmentWriter()));
+            }
+        };
         services.context()
                 .budget()
                 .requestOperation(
