@@ -7,8 +7,7 @@ A tester (a model) read a deleted value from a returning broker, and the tombsto
 **Fix.** `CleanOffsetHistory` records since when the whole replica has been clean up to each offset, by the monotonic clock. It starts empty when a replica opens, and again when one leaves the partition.
 A stored time was rejected: a replica cannot know what its peers served while it was down. The stamp is still written, for merging and for peers of earlier releases.
 
-**Still open.** A disk rollback that is [not recognized](compaction.md#an-old-disk-as-a-peer) can restore a value whose tombstone only a follower has removed.
-`CompactionTest.restoredReplicaServesNoValueWhoseTombstoneAFollowerHasRemoved` is expected to fail.
+A disk rollback has [its own entry](bug-w13-rollback-restores-deleted-value.md).
 
 **Tests.** `CompactionTest.backfilledTombstoneStaysAfterTheReturningReplicaHasRemovedTheValue`, which holds back the returning replica's pass and so has no race, and the two `tombstoneStaysAfterTheLastReplica` tests.
 

@@ -246,8 +246,22 @@ class CompactionTest {
     }
 
     @Test
-    @ExpectedToFail("An unrecognized disk rollback restores a value whose tombstone only a follower has removed")
     void restoredReplicaServesNoValueWhoseTombstoneAFollowerHasRemoved() {
+        purgeOnlyOnSecond();
+        assertRestoredReplicaServesNoOldValue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A restarted leader has forgotten the purge offset of a follower", withExceptions = AssertionError.class)
+    void restoredReplicaServesNoDeletedValueAfterARestartOfTheLeader() {
+        purgeOnlyOnSecond();
+        first.crash();
+        first.start();
+        cluster.electLeader(1, List.of(1, 2), 1, 2);
+        assertRestoredReplicaServesNoOldValue();
+    }
+
+    private void purgeOnlyOnSecond() {
         keepValueOnlyOnThird();
         // The absence from the replicas stands for a pass that the rollback undoes.
         third.crash();
@@ -256,7 +270,9 @@ class CompactionTest {
         cluster.commitIsr(1, 2);
         cluster.scheduler.runForMs(60_000);
         assertThat(readRecords(second)).doesNotContain(DELETION);
+    }
 
+    private void assertRestoredReplicaServesNoOldValue() {
         cluster.replicas = List.of(1, 2, 3);
         third.start();
         cluster.publishImage();
