@@ -9,6 +9,7 @@ import io.runflat.simulator.check.KeyValueChecker;
 import io.runflat.simulator.check.MetadataChecker;
 import io.runflat.simulator.check.MinInsyncChecker;
 import io.runflat.simulator.check.ReplicaChecker;
+import io.runflat.simulator.check.RetentionChecker;
 import io.runflat.simulator.client.ClientPolicy;
 import io.runflat.simulator.cluster.Randomness;
 import io.runflat.simulator.cluster.Scenario;
@@ -167,6 +168,7 @@ public final class ClusterSimulator {
         clients.forEach(SimulatedClient::beginFinishing);
         waitForProgress("recovery", this::findRecoveryProblems);
         history.checkCompleteHistory(cluster.getConfig().scenario() == Scenario.HANDOVERS);
+        waitForProgress("retention", new RetentionChecker(cluster, history)::findDueDeletions);
 
         cluster.getBrokers().forEach(broker -> broker.shutDownGracefully(NO_RESTART_MS));
         waitForProgress(

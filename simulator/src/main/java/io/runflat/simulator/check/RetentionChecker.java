@@ -1,0 +1,62 @@
+package io.runflat.simulator.check;
+
+import io.runflat.common.PartitionId;
+import io.runflat.metadata.TopicConfig;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.simulator.cluster.SimulatedCluster;
+import io.runflat.storage.HeldRange;
+import io.runflat.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists the deletions that are due in a healthy cluster without writes. {@link DeletionChecker} rejects the others. */
+public final class RetentionChecker {
+    /** A longer {@code retention.ms} does not end within a run. */
+    private static final long MAX_RETENTION_MS = 10_000;
+
+    private final SimulatedCluster cluster;
+    private final HistoryChecker history;
+
+    public RetentionChecker(SimulatedCluster cluster, HistoryChecker history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    public List<String> findDueDeletions() {
+        List<String> problems = new ArrayList<>();
+        for (TopicInfo topic : cluster.getCommittedImage().topics().values()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                PartitionId partitionId = new PartitionId(topic.id(), index);
+                int leaderId = topic.partitions().get(index).leader();
+                if (leaderId < 0 || !topic.config().getCleanupPolicy().deletes()) {
+                    continue;
+                }
+                for (PartitionLog log : cluster.getBroker(leaderId).getLogs(partitionId)) {
+                    if (exceedsRetentionMs(log, topic.config()) || exceedsRetentionBytes(log, topic.config())) {
+                        problems.add(partitionId + " retains offsets " + log.getStartOffset() + " to "
+                                + log.getCommittedOffset() + " under " + topic.config() + ": "
+                                + log.getRanges().listHeldRanges());
+                    }
+                }
+            }
+        }
+        return problems;
+    }
+
+    private boolean exceedsRetentionMs(PartitionLog log, TopicConfig config) {
+        return config.retentionMs() >= 0
+                && config.retentionMs() <= MAX_RETENTION_MS
+                && log.getStartOffset() < history.getLog(log.getPartitionId()).getEndOffset();
+    }
+
+    /** A compacted log may have a quarter of the limit and its last range uncompacted. */
+    private static boolean exceedsRetentionBytes(PartitionLog log, TopicConfig config) {
+        List<HeldRange> ranges = log.getRanges().listHeldRanges();
+        long sizeBytes = ranges.stream()
+                .limit(Math.max(0, ranges.size() - (config.isCompacted() ? 1 : 0)))
+                .skip(1)
+                .mapToLong(HeldRange::sizeBytes)
+                .sum();
+        return config.retentionBytes() >= 0 && sizeBytes > config.retentionBytes() * (config.isCompacted() ? 1.25 : 1);
+    }
+}
