@@ -41,6 +41,8 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     boolean joinsBatches;
 
     String followerReadRack;
+
+    boolean renewsLease = true;
     /** Null while it equals the log start. */
     Long committedStartOffset;
 
@@ -98,6 +100,11 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
         }
         selected.forEach(
                 batch -> sink.acceptBatches(batch, 0, batch.readableBytes(), RecordBatches.getEndOffset(batch, 0)));
+    }
+
+    @Override
+    public boolean isFollowerCurrentAt(long timeNanos) {
+        return renewsLease;
     }
 
     @Override

@@ -89,7 +89,8 @@ class FetchSessionTest {
                 .hasSize(PARTITION_COUNT)
                 .flatExtracting(TestRequests::listOffsets)
                 .hasSize(1);
-        assertThat(countAccesses() - initialAccessCount).isEqualTo(ACCESSES_PER_READ);
+        // An idle partition is accessed once, to confirm its log end.
+        assertThat(countAccesses() - initialAccessCount).isEqualTo(ACCESSES_PER_READ + PARTITION_COUNT - 1);
         assertThat(listPartitions(
                         client.callApi(createFetch(topic, createPosition(1, 0)), 11, FetchResponseData.class)))
                 .hasSize(1);

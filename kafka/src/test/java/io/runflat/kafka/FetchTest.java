@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FetchTest {
     @AutoClose
@@ -300,6 +301,43 @@ class FetchTest {
         assertThat(List.of(fetchFromRack("a", 0), fetchFromRack("a", 4), fetchFromRack("b", 1)))
                 .allSatisfy(result -> assertRedirected(result, 2));
         assertThat(getError(fetchFromRack("", 1))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void followerReportsTheLogEndOnlyAfterALeaseForThatRequest() {
+        followWithoutLeaseRenewal();
+        assertThat(fetchFromRack("a", 1).highWatermark()).isEqualTo(-1);
+
+        partition.renewsLease = true;
+        assertThat(fetchFromRack("a", 1).highWatermark()).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A follower returns records with an unconfirmed log end",
+            withExceptions = AssertionError.class)
+    void followerReportsNoUnconfirmedLogEndWithItsRecords() {
+        followWithoutLeaseRenewal();
+        assertThat(fetchFromRack("a", 0).highWatermark()).isEqualTo(-1);
+    }
+
+    private void followWithoutLeaseRenewal() {
+        addBatches(0, 10);
+        broker.setLeader(topic, 0, 2, TestBroker.LEADER_EPOCH);
+        partition.followerReadRack = "a";
+        partition.renewsLease = false;
+    }
+
+    @Test
+    void sessionlessResponseWithRecordsConfirmsTheLogEndOfAnIdlePartition() {
+        addBatches(0, 10);
+        FetchRequestData request =
+                createFetch(topic, createPosition(0, 1), createPosition(1, 0)).setMaxWaitMs(0);
+        assertThat(sendFetch(request, 11)).map(PartitionData::highWatermark).containsExactly(1L, 0L);
+        partition.followersAnswer = false;
+        addBatches(1, 10);
+
+        assertThat(sendFetch(request, 11)).map(PartitionData::highWatermark).containsExactly(-1L, 1L);
     }
 
     @Test

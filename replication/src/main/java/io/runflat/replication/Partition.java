@@ -56,6 +56,11 @@ public interface Partition {
      */
     boolean canServeFollowerReads(String clientRack);
 
+    /** If {@link #canServeFollowerReads}, returns whether the high watermark covers every commit before {@code timeNanos}. */
+    default boolean isFollowerCurrentAt(long timeNanos) {
+        return false;
+    }
+
     /**
      * On the leader, returns whether the follower on {@code brokerId} can serve reads. If so, it gets each high watermark
      * at once for the rest of this leader epoch.

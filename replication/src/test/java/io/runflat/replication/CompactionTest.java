@@ -252,7 +252,9 @@ class CompactionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A restarted leader has forgotten the purge offset of a follower", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A restarted leader has forgotten the purge offset of a follower",
+            withExceptions = AssertionError.class)
     void restoredReplicaServesNoDeletedValueAfterARestartOfTheLeader() {
         purgeOnlyOnSecond();
         first.crash();

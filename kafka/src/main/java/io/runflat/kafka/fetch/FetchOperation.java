@@ -159,15 +159,17 @@ final class FetchOperation {
         }
     }
 
-    /**
-     * A full response repeats the high watermarks of its idle partitions, which an earlier request has confirmed. They are
-     * confirmed again unless that would delay the records of other partitions.
-     */
+    /** A full response repeats the high watermarks of its idle partitions, so they are confirmed again. */
     private void verifyResults(int currentIndex) {
-        Collection<FetchSessionPartition> partitions = response.isIncremental() || buffer.getSizeBytes() > 0
-                ? session.getVisitedPartitions()
-                : session.getPartitions();
-        new ResultVerifier(session, partitions, clock, arrivalNanos, () -> response.sendResponse(session, buffer))
+        Collection<FetchSessionPartition> partitions =
+                response.isIncremental() ? session.getVisitedPartitions() : session.getPartitions();
+        new ResultVerifier(
+                        session,
+                        partitions,
+                        buffer.getSizeBytes() > 0,
+                        clock,
+                        arrivalNanos,
+                        () -> response.sendResponse(session, buffer))
                 .startRound(currentIndex);
     }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last step of a Fetch, which checks its results against the replicas as they are after the wait. It discards records
  * that may no longer be served. A result that reaches the end of a leader's log waits for evidence of that leadership
- * from after the request's arrival, since a lease does not delay an election.
+ * from after the request's arrival, since a lease does not delay an election. A follower's evidence is its next lease,
+ * for which only a response without records waits.
  *
  * <p>Each round visits the shards in turn, and owns the session like the {@link FetchOperation} that it ends.
  */
@@ -30,6 +31,7 @@ final class ResultVerifier {
     private final FetchSession session;
     private final List<ShardReader> readers;
     private final List<List<FetchSessionPartition>> partitionsByShard = new ArrayList<>();
+    private final boolean hasRecords;
     private final Clock clock;
     private final long arrivalNanos;
     private final long startNanos;
@@ -40,11 +42,13 @@ final class ResultVerifier {
     ResultVerifier(
             FetchSession session,
             Collection<FetchSessionPartition> partitions,
+            boolean hasRecords,
             Clock clock,
             long arrivalNanos,
             Runnable onVerified) {
         this.session = session;
         this.readers = session.getReaders();
+        this.hasRecords = hasRecords;
         this.clock = clock;
         this.arrivalNanos = arrivalNanos;
         this.startNanos = clock.getMonotonicNanos();
@@ -121,6 +125,19 @@ final class ResultVerifier {
             }
         } else if (!readsAsFollower && partition.hasReachedHighWatermark()) {
             confirmLogEnd(partition, replica);
+        } else if (!hasRecords && partition.hasReachedHighWatermark()) {
+            confirmFollowerLogEnd(partition, replica);
+        }
+    }
+
+    /** A ready shard ends the wait, because it may have records for the next request. */
+    private void confirmFollowerLogEnd(FetchSessionPartition partition, Partition follower) {
+        if (follower.isFollowerCurrentAt(arrivalNanos)) {
+            partition.setOffsets(follower.getHighWatermark(), follower.getLogStartOffset());
+        } else if (isLastRound || readers.stream().anyMatch(ShardReader::isReady)) {
+            partition.markUnverified();
+        } else {
+            hasUnconfirmedResult = true;
         }
     }
 

@@ -252,6 +252,12 @@ final class Replica implements Partition, PartitionLog.Listener {
         return follower != null && follower.canServeReads(clientRack);
     }
 
+    /** The lease proves that this replica was still in the ISR, so it has received every committed record. */
+    @Override
+    public boolean isFollowerCurrentAt(long timeNanos) {
+        return state.getShard().hasLeaseFromAfter(timeNanos) && log.getCommittedOffset() == log.getEndOffset();
+    }
+
     @Override
     public boolean delegateReads(int brokerId) {
         return leader != null && leader.delegateReads(brokerId);
