@@ -14,7 +14,7 @@ The expired records that the same case found ended with [the fix of stale retent
 
 **Left.** The high watermark stays a lower bound in three places: above the returned records, from a follower, and for an idle partition in a sessionless
 response that has records of others. The last repeats a value that was confirmed on that connection. Confirming it again would make every record wait
-for the followers of all idle partitions.
+for the followers of all idle partitions. A [later fix](bug-follower-reports-outdated-log-end.md) accepts that cost.
 
 **Failed attempt.** A waiting verification first kept its buffers until its timer ran, and the simulator reported a leak at shutdown. Closing the session now ends it.
 
