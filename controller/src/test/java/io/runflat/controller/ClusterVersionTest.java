@@ -7,6 +7,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.codec.MessageCodec;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.partition.SubstituteConfig;
+import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.controller.protocol.ControllerError;
@@ -21,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster that the previous release formed, and whose second controller still runs that release. */
 class ClusterVersionTest {
@@ -88,6 +90,24 @@ class ClusterVersionTest {
     }
 
     @Test
+    void recoveryDoesNotWaitForASupersededReplicaThatKeepsTheVersion() {
+        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+        cluster.crashBroker(3);
+        cluster.sendProposal(partitionId, Action.CONFIRM_MIN_INSYNC_REPLICAS, 1, 2);
+
+        assertRecoveryWithoutBroker3(partitionId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "lost-broker-awaited-below-version-3", withExceptions = AssertionError.class)
+    void recoveryDoesNotWaitForAReplicaThatLeftTheIsrOfAnOldLeader() {
+        PartitionId partitionId = cluster.createPartition("topic", 1, 2, 3);
+        cluster.crashBroker(3);
+
+        assertRecoveryWithoutBroker3(partitionId);
+    }
+
+    @Test
     void compactionNeedsTheLatestVersionAndAnotherTopicThanTheOffsets() {
         assertThat(createCompactedTopic("table").error()).isEqualTo(ControllerError.INVALID_CONFIG);
 
@@ -130,6 +150,13 @@ class ClusterVersionTest {
                 .results()
                 .getFirst()
                 .outcome();
+    }
+
+    private void assertRecoveryWithoutBroker3(PartitionId partitionId) {
+        List.of(1, 2).forEach(cluster::restartBroker);
+        List.of(1, 2).forEach(brokerId -> cluster.reportPosition(partitionId, brokerId, 0, brokerId));
+        assertVersionStays();
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(2);
     }
 
     private void assertVersionStays() {

@@ -7,6 +7,7 @@ import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Admission;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.controller.protocol.ControllerError;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -283,6 +284,26 @@ class IsrProposalTest {
         cluster.publishImage();
         cluster.commitValues(7);
         assertThat(leader.readCommitted()).containsExactly(7L);
+    }
+
+    /** Like a controller of release 0.2.0, this one raises the partition epoch and records no superseded replica. */
+    @Test
+    void belowClusterVersion3ConfirmsCopiesAndRepeatsThatEveryTenSeconds() {
+        cluster.clusterVersion = ClusterVersion.SLOTS;
+        cluster.commitValues(1);
+        cluster.getBroker(3).crash();
+        cluster.supersededReplicas = List.of();
+        cluster.proposals.clear();
+
+        for (int second = 0; second < 15; second++) {
+            cluster.commitIsr(1, 2);
+            cluster.scheduler.runForMs(1_000);
+        }
+
+        assertThat(cluster.proposals.stream()
+                        .filter(proposal -> proposal.action() == Action.CONFIRM_MIN_INSYNC_REPLICAS)
+                        .distinct())
+                .hasSize(2);
     }
 
     @Test

@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which followers a leader proposes to remove from the ISR or to admit, and whether enough are in sync. */
 final class IsrPolicy {
+    /** A controller of an earlier release accepts a confirmation, but records no superseded replica. */
+    private static final long CONFIRMATION_BACKOFF_MS = 10_000;
+
     private final ReplicaState replica;
     private final ShardContext shard;
     private final ReplicaSet replicaSet;
     private final IsrProposer proposer;
     private final LogStartTracker logStart;
+    private long nextConfirmationTimeMs = Long.MIN_VALUE;
 
     IsrPolicy(ReplicaState replica, ReplicaSet replicaSet, IsrProposer proposer, LogStartTracker logStart) {
         this.replica = replica;
@@ -149,8 +153,8 @@ final class IsrPolicy {
         boolean completenessChanged = hasCompletenessChanged(info);
         boolean targetsComplete = info.areTargetsReady(shard.getImage().clusterVersion());
         boolean releasePending = !info.getReleasableReplicas().isEmpty();
-        boolean confirmationPending =
-                info.recoveryMinInsyncReplicas() < info.minInsyncReplicas() || canSupersedeReplicas(info);
+        boolean minimumRaised = info.recoveryMinInsyncReplicas() < info.minInsyncReplicas();
+        boolean confirmationPending = minimumRaised || canSupersedeReplicas(info);
         // During a handover, the next leader completes them.
         if (!proposer.hasOpenProposal() && !isHandoverStarted) {
             if (completenessChanged) {
@@ -165,16 +169,23 @@ final class IsrPolicy {
                     && !info.isReleaseAwaitingRepair(replica.getId(), shard::findBroker)) {
                 CodeProbes.recordHit("replication.release_proposed");
                 proposer.proposeChange(Action.RELEASE_REPLICAS, info.isr(), List.of());
-            } else if (confirmationPending && replicaSet.hasRequiredCopies(highWatermark)) {
+            } else if (confirmationPending
+                    && (minimumRaised || !isConfirmationDelayed())
+                    && replicaSet.hasRequiredCopies(highWatermark)) {
+                nextConfirmationTimeMs = shard.getTimeMs() + CONFIRMATION_BACKOFF_MS;
                 proposer.proposeChange(Action.CONFIRM_MIN_INSYNC_REPLICAS, info.isr(), List.of());
             }
         }
         return completenessChanged || targetsComplete || releasePending || confirmationPending;
     }
 
-    private boolean canSupersedeReplicas(PartitionInfo info) {
-        return shard.getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
-                && info.getCompleteIsr().size() >= info.minInsyncReplicas()
+    private boolean isConfirmationDelayed() {
+        return shard.getImage().clusterVersion() < ClusterVersion.CONFIRMED_DECISIONS
+                && shard.getTimeMs() < nextConfirmationTimeMs;
+    }
+
+    private static boolean canSupersedeReplicas(PartitionInfo info) {
+        return info.getCompleteIsr().size() >= info.minInsyncReplicas()
                 && !info.getSupersedableReplicas().isEmpty();
     }
 
