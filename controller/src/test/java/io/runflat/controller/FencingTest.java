@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.metadata.PartitionInfo;
@@ -168,6 +170,22 @@ class FencingTest {
         cluster.scheduler.runForMs(100);
         cluster.changeIsr(partitionId, 1, 2, 3);
         assertThat(getPartition().isr()).containsExactly(1, 3);
+    }
+
+    @Test
+    void fullLeaderHandsOverToAnAdmittedDegradedFollowerWithAMinimumOfOne() {
+        cluster.send(TopicControlTest.createAlteration(
+                partitionId.topicId(), new Change("min.insync.replicas", Operation.SET, "1")));
+        cluster.changeIsr(partitionId, 1);
+        cluster.getBroker(1).directory.health = DirectoryHealth.FULL;
+        cluster.getBroker(2).directory.health = DirectoryHealth.DEGRADED;
+        cluster.scheduler.runForMs(100);
+
+        cluster.changeIsr(partitionId, 1, 2);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(getPartition().leader()).isEqualTo(2);
+        assertThat(getPartition().isr()).containsExactly(2);
     }
 
     @Test

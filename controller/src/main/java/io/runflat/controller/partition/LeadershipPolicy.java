@@ -62,7 +62,7 @@ final class LeadershipPolicy {
         return partition.isPreferredMember(brokerId) && !partition.isPreferredMember(otherId);
     }
 
-    /** Removes unhealthy followers, the worst first, while more than the minimum remain. */
+    /** Removes unhealthy followers, the worst first, while more than the minimum remain. A worse leader does not count. */
     private void shrinkIsr(PartitionChange change) {
         while (change.getIsr().size() > change.getMinInsyncReplicas()) {
             int worst = NO_BROKER;
@@ -76,7 +76,8 @@ final class LeadershipPolicy {
                     worstCondition = condition;
                 }
             }
-            if (worst == NO_BROKER) {
+            boolean isLeaderWorse = worstCondition.isBetterThan(getCondition(change, change.getLeader()));
+            if (worst == NO_BROKER || (isLeaderWorse && change.getIsr().size() - 1 == change.getMinInsyncReplicas())) {
                 return;
             }
             change.removeFromIsr(worst);
