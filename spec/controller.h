@@ -52,7 +52,8 @@ inline discard_proposal() {
 inline write_change() {
     metadata.k = MIN(configured_k, SIZE(original_replicas));
     if
-    :: metadata.targets != 0 -> metadata.k = MIN(metadata.k, SIZE(metadata.targets))
+    :: metadata.targets != 0 && (metadata.targets & ~metadata.isr) == 0 ->
+        metadata.k = MIN(metadata.k, SIZE(metadata.targets))
     :: else
     fi;
 #ifdef NO_RECOVERY_K

@@ -111,6 +111,21 @@ class ReassignmentTest {
     }
 
     @Test
+    void keepsMinimumUntilASmallerTargetIsReady() {
+        reassignTo(List.of(4));
+        assertThat(getPartition().minInsyncReplicas()).isEqualTo(2);
+        cluster.send(cluster.createProposal(partitionId, Action.CHANGE_ISR, List.of(1, 2, 3, 4), List.of(4)));
+        assertThat(getPartition().minInsyncReplicas()).isEqualTo(2);
+        assertThat(getPartition().recoveryMinInsyncReplicas()).isEqualTo(2);
+
+        cluster.send(cluster.createProposal(partitionId, Action.CHANGE_ISR, List.of(1, 2, 3, 4), List.of()));
+        assertThat(getPartition().minInsyncReplicas()).isEqualTo(1);
+
+        cluster.crashBroker(4);
+        assertThat(getPartition().minInsyncReplicas()).isEqualTo(2);
+    }
+
+    @Test
     void capsMinimumAtReplicaCountDuringAndAfterReassignment() {
         reassignTo(List.of(1));
         assertThat(getPartition().minInsyncReplicas()).isEqualTo(1);

@@ -61,10 +61,12 @@ public final class PartitionChange {
         return preference;
     }
 
-    /** Returns the smaller of the replica counts before and after the current reassignment. */
+    /** Returns the replica count before the current reassignment, or a smaller target count once all targets are complete ISR members. */
     int getStableReplicaCount() {
         int originalCount = replicas.size() - substitutes.size() - addingReplicas.size();
-        return targetReplicas.isEmpty() ? originalCount : Math.min(originalCount, targetReplicas.size());
+        boolean areTargetsInSync =
+                !targetReplicas.isEmpty() && targetReplicas.stream().allMatch(id -> isr.contains(id) && isComplete(id));
+        return areTargetsInSync ? Math.min(originalCount, targetReplicas.size()) : originalCount;
     }
 
     DirectoryId getDirectoryId(int brokerId) {

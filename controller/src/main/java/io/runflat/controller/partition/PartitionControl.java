@@ -112,7 +112,7 @@ public final class PartitionControl {
 
     /** Writes nothing if the result equals the current state. */
     public void writeChange(PartitionId partitionId, PartitionChange change) {
-        change.setMinInsyncReplicas(getTopicConfig(partitionId).getMinInsyncReplicas(change.getStableReplicaCount()));
+        updateMinInsyncReplicas(partitionId, change);
         Handover pending = handovers.get(partitionId);
         if (pending != null
                 && pending.wasDeferrable
@@ -121,6 +121,8 @@ public final class PartitionControl {
             change.setHandoverTarget(NO_BROKER);
         }
         policy.applyPolicy(change);
+        // The policy may have removed a target of a reassignment from the ISR.
+        updateMinInsyncReplicas(partitionId, change);
         if (!change.hasChanges()) {
             return;
         }
@@ -136,6 +138,10 @@ public final class PartitionControl {
         if (next.recovering() && !previous.recovering()) {
             CodeProbes.recordHit("controller.recovery_started");
         }
+    }
+
+    private void updateMinInsyncReplicas(PartitionId partitionId, PartitionChange change) {
+        change.setMinInsyncReplicas(getTopicConfig(partitionId).getMinInsyncReplicas(change.getStableReplicaCount()));
     }
 
     private static void countChanges(PartitionInfo previous, PartitionInfo next) {
