@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -29,9 +30,14 @@ final class CheckedTopic {
     private final List<String> acknowledgedValues = new ArrayList<>();
 
     CheckedTopic(LocalCluster cluster, String name) throws ExecutionException, InterruptedException {
-        this.clients = new JavaClients(cluster.getBootstrapServers());
+        this(new JavaClients(cluster.getBootstrapServers()), name, cluster.getBrokerIds());
+    }
+
+    CheckedTopic(JavaClients clients, String name, List<Integer> replicas)
+            throws ExecutionException, InterruptedException {
+        this.clients = clients;
         this.name = name;
-        clients.createTopic(new NewTopic(name, Map.of(0, cluster.getBrokerIds())));
+        clients.createTopic(new NewTopic(name, Map.of(0, replicas)));
     }
 
     /** Returns text that a broker cannot compress much, for tests that depend on stored sizes. */
@@ -86,7 +92,26 @@ final class CheckedTopic {
         }
     }
 
+    /** Returns whether one of {@code brokerIds} leads within {@code timeout}. */
+    boolean waitForLeader(List<Integer> brokerIds, Duration timeout) {
+        try (Admin admin = clients.createAdmin()) {
+            return Waits.waitUntil(
+                    timeout,
+                    () -> matchesPartition(
+                            admin,
+                            info -> info.leader() != null
+                                    && brokerIds.contains(info.leader().id())));
+        }
+    }
+
     private boolean isFullyReplicated(Admin admin) {
+        return matchesPartition(
+                admin,
+                info -> info.replicas().getFirst().equals(info.leader())
+                        && info.isr().size() == info.replicas().size());
+    }
+
+    private boolean matchesPartition(Admin admin, Predicate<TopicPartitionInfo> condition) {
         try {
             TopicPartitionInfo info = admin.describeTopics(
                             List.of(name), new DescribeTopicsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
@@ -97,8 +122,7 @@ final class CheckedTopic {
                     .get(name)
                     .partitions()
                     .getFirst();
-            return info.replicas().getFirst().equals(info.leader())
-                    && info.isr().size() == info.replicas().size();
+            return condition.test(info);
         } catch (CompletionException _) {
             return false;
         }

@@ -1,5 +1,6 @@
 package io.runflat.integration;
 
+import static io.runflat.integration.ClusterRestartIT.BrokerState.LAGGING;
 import static io.runflat.integration.ClusterRestartIT.BrokerState.RUNNING;
 import static io.runflat.integration.ClusterRestartIT.BrokerState.STARTING;
 import static io.runflat.integration.ClusterRestartIT.BrokerState.STOPPED;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -45,7 +47,9 @@ class ClusterRestartIT {
     enum BrokerState {
         RUNNING,
         STARTING,
-        STOPPED
+        STOPPED,
+        /** Running, with the metadata from before the old disks were saved. Only in the fixed rounds. */
+        LAGGING
     }
 
     /** The first controller is the last leader. It keeps its disk, so that some disk has every decision. */
@@ -69,7 +73,7 @@ class ClusterRestartIT {
                 return null;
             } else if (!areAllUp && intactCount < 2) {
                 return "for more controllers with an intact log";
-            } else if (reportCount > 0 && !controllers.contains(INTACT)) {
+            } else if (reportCount > Collections.frequency(brokers, LAGGING) && !controllers.contains(INTACT)) {
                 return BROKER_IS_AHEAD;
             }
             return reportCount >= 2 ? null : "reports from half of the 3 registered brokers";
@@ -86,6 +90,8 @@ class ClusterRestartIT {
                         Stream.of(
                                 new Outage(List.of(INTACT, INTACT, DOWN), List.of(STARTING, STARTING, STOPPED)),
                                 new Outage(List.of(DOWN, OLD, OLD), List.of(STARTING, STARTING, RUNNING)),
+                                new Outage(List.of(DOWN, OLD, OLD), List.of(STARTING, STARTING, LAGGING)),
+                                new Outage(List.of(DOWN, OLD, OLD), List.of(STOPPED, STOPPED, LAGGING)),
                                 new Outage(List.of(INTACT, EMPTY, EMPTY), List.of(STARTING, STARTING, STARTING))),
                         Stream.generate(() -> Outage.createRandom(random)).limit(RANDOM_ROUND_COUNT))
                 .toList();
@@ -93,11 +99,15 @@ class ClusterRestartIT {
             List<CheckedTopic> topics = new ArrayList<>();
             for (Outage outage : outages) {
                 System.out.println("Seed " + SEED + ": " + outage);
+                JavaClients clients = pauseLaggingBrokers(cluster, outage);
                 saveControllerDisks(cluster);
-                topics.add(new CheckedTopic(cluster, "topic-" + topics.size()));
+                if (!outage.brokers().contains(LAGGING)) {
+                    new OperatorCommands(directory, cluster).waitUntilHealthy();
+                }
+                topics.add(new CheckedTopic(clients, "topic-" + topics.size(), cluster.getBrokerIds()));
                 topics.getLast().appendValues(20, 0);
 
-                checkRestart(cluster, outage, causeOutage(cluster, outage));
+                checkRestart(cluster, outage, causeOutage(cluster, clients, outage));
 
                 cluster.startAllNodes();
                 cluster.waitUntilServing(cluster.getControllerIds());
@@ -108,7 +118,40 @@ class ClusterRestartIT {
         }
     }
 
-    private void saveControllerDisks(LocalCluster cluster) throws Exception {
+    /** Returns clients of the other brokers. */
+    private static JavaClients pauseLaggingBrokers(LocalCluster cluster, Outage outage) {
+        List<String> addresses = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            if (outage.brokers().get(index) == LAGGING) {
+                cluster.pauseNode(cluster.getBrokerIds().get(index));
+            } else {
+                addresses.add(cluster.getBootstrapServers().split(",", -1)[index]);
+            }
+        }
+        JavaClients clients = new JavaClients(String.join(",", addresses));
+        if (outage.brokers().contains(LAGGING)) {
+            // Closes the metadata streams, whose socket buffers would otherwise receive the later entries.
+            cluster.killNodes(cluster.getControllerIds());
+            cluster.startNodes(cluster.getControllerIds());
+            assertThat(Waits.waitUntil(JavaClients.TIMEOUT, () -> hasBrokerCount(clients, addresses.size())))
+                    .as("the paused brokers are fenced")
+                    .isTrue();
+        }
+        return clients;
+    }
+
+    private static boolean hasBrokerCount(JavaClients clients, int expectedCount) {
+        try (Admin admin = clients.createAdmin()) {
+            return admin.describeCluster(new DescribeClusterOptions().timeoutMs(1_000))
+                    .nodes()
+                    .toCompletionStage()
+                    .handle((nodes, error) -> error == null && nodes.size() == expectedCount)
+                    .toCompletableFuture()
+                    .join();
+        }
+    }
+
+    private static void saveControllerDisks(LocalCluster cluster) throws Exception {
         assertThat(Waits.waitUntil(
                         JavaClients.TIMEOUT,
                         () -> cluster.getControllerIds().stream()
@@ -122,13 +165,13 @@ class ClusterRestartIT {
             cluster.saveDisk(controllerId);
             cluster.resumeNode(controllerId);
         }
-        new OperatorCommands(directory, cluster).waitUntilHealthy();
     }
 
     /** Returns the IDs of the nodes that start. */
-    private static List<Integer> causeOutage(LocalCluster cluster, Outage outage) throws Exception {
+    private static List<Integer> causeOutage(LocalCluster cluster, JavaClients clients, Outage outage)
+            throws Exception {
         List<Integer> controllerIds = new ArrayList<>(cluster.getControllerIds());
-        try (Admin admin = new JavaClients(cluster.getBootstrapServers()).createAdmin()) {
+        try (Admin admin = clients.createAdmin()) {
             int leaderId = admin.describeMetadataQuorum().quorumInfo().get().leaderId();
             controllerIds.sort(Comparator.comparing(id -> id != leaderId));
         }
@@ -145,7 +188,9 @@ class ClusterRestartIT {
                 startingIds.add(controllerIds.get(index));
             }
             int brokerId = cluster.getBrokerIds().get(index);
-            if (outage.brokers().get(index) != RUNNING) {
+            if (outage.brokers().get(index) == LAGGING) {
+                cluster.resumeNode(brokerId);
+            } else if (outage.brokers().get(index) != RUNNING) {
                 cluster.killNode(brokerId);
             }
             if (outage.brokers().get(index) == STARTING) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonObject;
 import io.runflat.local.LocalFiles;
 import io.runflat.local.Waits;
+import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,32 @@ class RecoveryWaitIT {
             topic.waitUntilFullyReplicated();
             assertThat(clients.consumeValues(TOPIC_NAME, "reader", 2)).containsExactly("first", LAST_VALUE);
             TestCluster.assertNoNodeHasCrashed(cluster);
+        }
+    }
+
+    @Test
+    void configuredTimeoutExpiresAlthoughAnAnsweringBrokerKeepsRestarting(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        ClusterOptions options = TestCluster.createOptions(directory, 3, 1)
+                .setProperty(node -> !node.isBroker(), "recovery.election.wait.ms", "10000");
+        try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+            CheckedTopic topic = new CheckedTopic(cluster, TOPIC_NAME);
+            topic.appendValues(20, 0);
+            topic.waitUntilFullyReplicated();
+            int controllerId = cluster.getControllerIds().getFirst();
+            cluster.killNode(controllerId);
+            cluster.killAllNodes();
+            cluster.startNodes(List.of(controllerId, 1, 2));
+
+            int restartCount = 0;
+            while (!topic.waitForLeader(List.of(1, 2), Duration.ofSeconds(4))) {
+                assertThat(++restartCount).as("periods of 4 s without a leader").isLessThan(5);
+                cluster.killNode(2);
+                cluster.startNode(2);
+            }
+
+            assertThat(restartCount).as("restarts during the wait for broker 3").isPositive();
+            topic.assertLogHasAcknowledgedValues();
         }
     }
 

@@ -105,6 +105,33 @@ class QuorumStartupTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void fiveMembersRebuildTwoDisksAndThenCommitWithoutTwoOthers(DiskLoss loss) throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 5)) {
+            quorum.startAllMembers();
+            quorum.commitEntries(3);
+            quorum.waitUntilIntact();
+            quorum.killAllMembers();
+            quorum.saveDisk(1);
+            quorum.saveDisk(2);
+            quorum.startAllMembers();
+            quorum.commitEntries(5);
+            quorum.killAllMembers();
+            loseDisk(quorum, 1, loss);
+            loseDisk(quorum, 2, loss);
+
+            quorum.startAllMembers();
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+            quorum.waitUntilIntact();
+            quorum.killMembers(4, 5);
+
+            quorum.commitEntries(1);
+            quorum.assertConvergence();
+        }
+    }
+
     @Test
     void oneSurvivorRebuildsTwoWipedMembers() throws Exception {
         try (TestQuorum quorum = new TestQuorum(directory, 3)) {
