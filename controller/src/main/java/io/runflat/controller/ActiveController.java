@@ -130,7 +130,11 @@ final class ActiveController {
     void start() {
         if (state.getFormationId() == MetadataState.NO_FORMATION_ID) {
             writer.writeRecord(new MetadataRecord.Formation(random.nextLong(1, Long.MAX_VALUE), config.clusterId()));
-            writer.writeRecord(new MetadataRecord.ClusterVersionChange(ClusterVersion.LATEST));
+            int supportedVersion = writer.getSupportedClusterVersion();
+            // Version 1 has no such record.
+            if (supportedVersion > ClusterVersion.INITIAL) {
+                writer.writeRecord(new MetadataRecord.ClusterVersionChange(supportedVersion));
+            }
         }
         lastTickMs = loop.getClock().getMonotonicMs();
         tickTask = loop.schedulePeriodic(TICK_MS, this::handleTick);

@@ -131,6 +131,26 @@ class RollingUpgradeIT {
         restartClusterAndReadBack();
     }
 
+    @Test
+    void formsWithOneControllerOfThePreviousRelease() throws IOException {
+        int oldId = cluster.getControllerIds().getLast();
+        // The first election is random, and a controller of this release must win it.
+        do {
+            cluster.killAllNodes();
+            cluster.getNodes().forEach(node -> cluster.wipeDisk(node.id()));
+            options.setLauncher(previous);
+            cluster.launchNode(oldId);
+            options.setLauncher(current);
+            cluster.startAllNodes();
+        } while (cluster.readLog(oldId).contains("at metadata version 0"));
+
+        createAndChangeTopic();
+        TestCluster.assertNoNodeHasCrashed(cluster);
+        assertClusterVersion(getPreviousClusterVersion());
+        restartNodes(List.of(oldId), current);
+        assertClusterVersion(ClusterVersion.LATEST);
+    }
+
     /** Repeats runs of the load until {@code procedure} has ended. Each run has its own topic. */
     private void runUnderLoad(Procedure procedure) throws IOException {
         runLoad("5s");

@@ -1,5 +1,6 @@
 package io.runflat.controller.log;
 
+import io.runflat.metadata.ClusterVersion;
 import java.util.Map;
 
 /** A consensus-replicated log of opaque entries. Every call and callback happens on the controller's event loop. */
@@ -63,6 +64,11 @@ public interface MetadataLog {
      * Long#MAX_VALUE} if it never was.
      */
     long getQuorumAgeNanos(long term);
+
+    /** Returns the highest cluster version that every member is known to support. */
+    default int getSupportedClusterVersion() {
+        return ClusterVersion.LATEST;
+    }
 
     /** On the leader, the last index that each member is known to hold, by node ID. It is -1 before a member has answered. */
     default Map<Integer, Long> getMatchIndexes() {

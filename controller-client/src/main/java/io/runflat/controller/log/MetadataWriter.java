@@ -142,6 +142,11 @@ public final class MetadataWriter {
         closed = true;
     }
 
+    /** See {@link MetadataLog#getSupportedClusterVersion}. */
+    public int getSupportedClusterVersion() {
+        return log.getSupportedClusterVersion();
+    }
+
     /** See {@link MetadataLog#getMatchIndexes}. */
     public Map<Integer, Long> getMatchIndexes() {
         return log.getMatchIndexes();

@@ -7,6 +7,7 @@ import io.runflat.controller.raft.PeerProtocol.Lane;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.controller.raft.PeerProtocol.Request;
 import io.runflat.controller.raft.PeerProtocol.Response;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
@@ -17,12 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.util.IOUtils;
 
-/** Sends requests to the other members. Thread-safe: all state belongs to the network loop. */
+/** Sends requests to the other members. Thread-safe: only the network loop changes its state. */
 final class PeerClient {
     private static final long BASE_TIMEOUT_MS = 2_000;
     private static final int MIN_BYTES_PER_MS = 1_000;
@@ -36,6 +38,7 @@ final class PeerClient {
     private final EventLoop loop;
     private final MemberHistory history;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
+    private final Map<Integer, Integer> protocolVersionsByPeerId = new ConcurrentHashMap<>();
     private long nextCallId;
     private boolean closed;
 
@@ -86,6 +89,13 @@ final class PeerClient {
         }
     }
 
+    /** A peer that has never answered counts as one of the first release. */
+    int getSupportedClusterVersion() {
+        return config.getPeerIds().stream()
+                .mapToInt(peerId -> protocolVersionsByPeerId.getOrDefault(peerId, ClusterVersion.INITIAL))
+                .reduce(ClusterVersion.LATEST, Math::min);
+    }
+
     void close() {
         loop.execute(() -> {
             closed = true;
@@ -115,6 +125,7 @@ final class PeerClient {
 
         @Override
         public void onMessage(ByteBuf message) {
+            protocolVersionsByPeerId.put(route.peerId(), connection.getProtocolVersion());
             Response response = PeerProtocol.RESPONSE_CODEC.decode(message);
             PendingCall call = pendingCalls.remove(response.callId());
             if (call == null) {

@@ -94,6 +94,10 @@ final class QuorumMember {
         return matchIndexes;
     }
 
+    int getSupportedClusterVersion() {
+        return client.getSupportedClusterVersion();
+    }
+
     QuorumEvidence getQuorumEvidence() {
         return quorumEvidence;
     }

@@ -5,6 +5,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
 import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataLog;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.transport.Transport;
 import java.io.IOException;
 import java.util.List;
@@ -96,6 +97,12 @@ public final class RatisMetadataLog implements MetadataLog {
     @Override
     public void publishSummary(LogSummary summary) {
         history.updateSummary(summary);
+    }
+
+    @Override
+    public int getSupportedClusterVersion() {
+        QuorumMember currentMember = member;
+        return currentMember == null ? ClusterVersion.INITIAL : currentMember.getSupportedClusterVersion();
     }
 
     @Override

@@ -97,6 +97,11 @@ final class MeteredMetadataLog implements MetadataLog, MetricSource {
     }
 
     @Override
+    public int getSupportedClusterVersion() {
+        return delegate.getSupportedClusterVersion();
+    }
+
+    @Override
     public Map<Integer, Long> getMatchIndexes() {
         return delegate.getMatchIndexes();
     }
