@@ -8,4 +8,4 @@ A tester (a model) started all controllers without their volumes, and then mount
 
 **Tests.** `LogSummaryTest`; `ControllerRecoveryIT.realDisksReturnOneAtATimeToControllersOfAnotherFormation` and `newerDiskIsNotOverwrittenByControllersThatContinuedFromOldDisks`.
 
-**Cost.** About 10 bytes per retained term and 4 per broker in each Raft request. A disk cannot prove that its last entries were committed, so those alone are not protected.
+**Cost.** About 10 bytes per retained term and 4 per broker in each Raft request. A disk cannot prove that its last entries were committed, so an admin change [is followed by another](bug-decision-only-on-stopped-nodes.md).

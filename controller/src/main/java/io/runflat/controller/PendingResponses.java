@@ -15,6 +15,7 @@ final class PendingResponses {
 
     private enum Stage {
         AWAIT_CONDITION,
+        AWAIT_DECISION_COMMIT,
         AWAIT_BROKERS,
         AWAIT_COMMIT
     }
@@ -103,6 +104,13 @@ final class PendingResponses {
     /** Returns whether the response was sent. */
     private boolean advanceResponse(Pending pending, LongSupplier appliedVersion) {
         if (pending.stage == Stage.AWAIT_CONDITION && pending.condition.getAsBoolean()) {
+            pending.stage = Stage.AWAIT_DECISION_COMMIT;
+            pending.version = writer.getWrittenVersion();
+        }
+        if (pending.stage == Stage.AWAIT_DECISION_COMMIT && writer.getCommittedVersion() >= pending.version) {
+            if (pending.wroteRecords) {
+                writer.recordCommittedVersion();
+            }
             pending.stage = Stage.AWAIT_BROKERS;
             pending.version = writer.getWrittenVersion();
         }

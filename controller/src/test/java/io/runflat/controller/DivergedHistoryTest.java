@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog;
 import io.runflat.controller.log.VersionStamp;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
@@ -69,6 +70,22 @@ class DivergedHistoryTest {
         assertThat(cluster.getBroker(1).lifecycle.getImage()).isEqualTo(image);
         assertThat(cluster.getBroker(1).hasLease()).isFalse();
         assertThat(cluster.getBroker(1).fatalErrors).isEmpty();
+    }
+
+    @Test
+    void logProvesTheCommitOfAnAnsweredAdminRequest() {
+        cluster.createPartition("newer", 1, 2, 3);
+
+        CommittedMetadata replayed = new CommittedMetadata();
+        long lastVersionWithoutTopic = 0;
+        for (TestLog.Entry entry : cluster.log.committed) {
+            replayed.applyEntry(new MetadataLog.Position(entry.term(), replayed.getVersion()), entry.bytes());
+            if (replayed.createImage().topics().isEmpty()) {
+                lastVersionWithoutTopic = replayed.getVersion();
+            }
+        }
+
+        assertThat(replayed.getProvenCommittedVersion()).isGreaterThan(lastVersionWithoutTopic);
     }
 
     @Test

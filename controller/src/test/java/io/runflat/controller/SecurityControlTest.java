@@ -45,8 +45,8 @@ class SecurityControlTest {
                         .getFirst()
                         .deletedAcls())
                 .containsExactly(createAcl("deleted"));
+        long creationVersion = cluster.getImage().version() + 1;
         cluster.send(new AlterCredentialsRequest(List.of(List.of(new MetadataRecord.Credential(USER, CREDENTIAL)))));
-        long creationVersion = cluster.getImage().version();
         cluster.send(new AlterQuotasRequest(List.of(List.of(new MetadataRecord.Quota(QUOTA, 1_000L))), false));
 
         cluster.log.getMember(SECOND_CONTROLLER).installSnapshotOf(cluster.log.getMember(FIRST_CONTROLLER));

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** A consensus log whose leader and commits the test controls. */
 final class TestLog {
@@ -75,7 +74,7 @@ final class TestLog {
         private int deliveredCount;
         private long deliveredTerm;
         private boolean isolated;
-        private long isolationTimeMs;
+        private long isolationTimeNanos;
 
         Member(EventLoop loop) {
             this.loop = loop;
@@ -83,7 +82,7 @@ final class TestLog {
 
         /** The member keeps its role but learns nothing more. */
         void isolate() {
-            isolationTimeMs = scheduler.getNowMs();
+            isolationTimeNanos = scheduler.getNowNanos();
             isolated = true;
         }
 
@@ -131,7 +130,7 @@ final class TestLog {
 
         @Override
         public long getQuorumAgeNanos(long leaderTerm) {
-            return isolated ? TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMs() - isolationTimeMs) : 0;
+            return isolated ? scheduler.getNowNanos() - isolationTimeNanos : 0;
         }
 
         @Override

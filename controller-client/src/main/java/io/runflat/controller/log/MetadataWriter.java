@@ -64,6 +64,13 @@ public final class MetadataWriter {
         }
     }
 
+    /** Adds an entry, by which a recovered log proves the current commits; see {@link LogSummary#conflictsWith}. */
+    public void recordCommittedVersion() {
+        if (state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+            advanceVersion();
+        }
+    }
+
     /** Appends the batch, unless it is small and can grow while earlier entries commit. Call between events. */
     public void flushBatch() {
         boolean hasCapacity = appendedVersion - committed.getVersion() < MAX_UNCOMMITTED_ENTRIES;

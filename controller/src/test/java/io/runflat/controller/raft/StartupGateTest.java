@@ -12,6 +12,7 @@ import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.StartupGate.Bounds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartupGateTest {
     private static final MemberStatus EMPTY =
@@ -143,6 +144,17 @@ class StartupGateTest {
 
         assertThat(pollFor(LONG_WAIT_MS, member, member)).isNull();
         assertThat(gate.describeEvidence()).contains("brokers [1, 2] have not reported");
+    }
+
+    /** Versions 18 to 20 fenced brokers 1 and 2. Only broker 3 and the stopped member still have them. */
+    @Test
+    @ExpectedToFail(value = "decision-only-on-stopped-nodes", withExceptions = AssertionError.class)
+    void waitsForADecisionThatOnlyStoppedNodesHave() {
+        MemberStatus restored = createStatusWithBrokers(17, List.of(1, 2, 3));
+        addStartingBroker(1, 17);
+        addStartingBroker(2, 16);
+
+        assertThat(pollFor(LONG_WAIT_MS, restored, restored)).isNull();
     }
 
     @Test
