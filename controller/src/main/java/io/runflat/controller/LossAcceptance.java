@@ -24,6 +24,9 @@ final class LossAcceptance {
     /** Skips the producer IDs that the lost entries may have allocated. */
     private static final long PRODUCER_ID_MARGIN = 1L << 40;
 
+    /** Separates two acceptances from one backup: the second must cover the versions that followed the first. */
+    private static final long PRODUCER_IDS_PER_VERSION = 1L << 20;
+
     private LossAcceptance() {}
 
     /** Closes {@code writer}. */
@@ -44,7 +47,8 @@ final class LossAcceptance {
         writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(state.getInitialLeaderEpoch() + EPOCH_MARGIN));
         // The first allocation starts at a random ID anyway.
         if (state.getNextProducerId() >= AllocateProducerIdsRequest.MIN_PRODUCER_ID) {
-            writer.writeRecord(new MetadataRecord.NextProducerId(state.getNextProducerId() + PRODUCER_ID_MARGIN));
+            long skippedIdCount = PRODUCER_ID_MARGIN + config.acceptedLossVersion() * PRODUCER_IDS_PER_VERSION;
+            writer.writeRecord(new MetadataRecord.NextProducerId(state.getNextProducerId() + skippedIdCount));
         }
         // Replicas, ISRs and elections may be outdated, so a recovery election compares the logs on all brokers.
         PartitionControl partitions = new PartitionControl(writer, config.substitutes());

@@ -155,6 +155,22 @@ class DivergedHistoryTest {
     }
 
     @Test
+    void secondAcceptanceFromTheSameBackupRepeatsNoProducerId() {
+        long previousId = allocateProducerIds();
+        for (TestLog backup : List.of(copyLog(), copyLog())) {
+            cluster.acceptedLossVersion = cluster.getImage().version();
+            IntStream.rangeClosed(1, 3)
+                    .forEach(id -> cluster.getBroker(id).process.crash());
+            cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
+            IntStream.rangeClosed(1, 3).forEach(cluster::restartBroker);
+
+            long producerId = allocateProducerIds();
+            assertThat(producerId).isGreaterThanOrEqualTo(previousId + 1_000);
+            previousId = producerId;
+        }
+    }
+
+    @Test
     void brokerAboveTheAcceptedVersionIsRefused() {
         TestLog backup = copyLog();
         cluster.createPartition("newer", 1, 2, 3);
