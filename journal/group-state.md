@@ -22,7 +22,7 @@ The first version had a hole, found by reading the replication module's append q
 
 "The marker is committed and the log is applied" protects a new leader, but not an old one that was paused and still believes that it leads. A lease would depend on clocks. At first, OffsetFetch therefore committed an empty barrier entry before it read. That cost a synced write per fetch, and made lag monitors and assigned consumers fail below `min.insync.replicas` and on full disks.
 
-It now uses the confirmation that ListOffsets got later: every possible successor has answered, or the controller has granted a lease, after the request arrived. The barrier also ordered a fetch behind an asynchronous commit on the same connection, so `ReadQueue` waits for earlier writes. A leader that is elected while writes are refused cannot commit its marker, and still serves nothing. Describe and list take no confirmation.
+It now uses the confirmation that ListOffsets got later: every possible successor has answered, or the controller has granted a lease, after the request arrived. The barrier also ordered a fetch behind an asynchronous commit on the same connection, so `ReadQueue` waits for earlier writes. A leader that is elected while writes are refused cannot commit its marker, and serves offsets [only if its whole log is committed](bug-offset-fetch-waits-for-marker.md). Describe and list take no confirmation.
 
 ## Snapshots
 

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
  * event loop.
  *
  * <p>A request is served only if the leader's epoch marker is committed and every entry below the high watermark is
- * applied, so it sees every write that any coordinator has acknowledged up to this epoch.
+ * applied, so it sees every write that any coordinator has acknowledged up to this epoch. An offset fetch needs no marker if the
+ * whole log is committed, because an elected leader has every acknowledged entry.
  */
 final class GroupCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(GroupCoordinator.class);
@@ -113,24 +114,39 @@ final class GroupCoordinator {
         boolean caughtUp = refreshState();
         if (leadership != null && caughtUp) {
             request.accept(leadership);
-        } else if (isLeader()) {
-            onRefused.accept(
-                    partition.isLeadershipConfirmed()
-                            ? GroupError.COORDINATOR_LOAD_IN_PROGRESS
-                            : GroupError.COORDINATOR_NOT_AVAILABLE);
-        } else if (!partition.isClosed() && partition.isLeadershipExpected() && hasLease.getAsBoolean()) {
-            onRefused.accept(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
         } else {
-            onRefused.accept(GroupError.NOT_COORDINATOR);
+            onRefused.accept(getRefusalError());
         }
+    }
+
+    /** Like {@link #serveRequest}, for a request that only reads the store. */
+    private void serveRead(Runnable read, Consumer<GroupError> onRefused) {
+        if (refreshState()
+                && (leadership != null
+                        || (isLeader() && partition.getHighWatermark() == partition.getLogEndOffset()))) {
+            read.run();
+        } else {
+            onRefused.accept(getRefusalError());
+        }
+    }
+
+    private GroupError getRefusalError() {
+        if (isLeader()) {
+            return partition.isLeadershipConfirmed()
+                    ? GroupError.COORDINATOR_LOAD_IN_PROGRESS
+                    : GroupError.COORDINATOR_NOT_AVAILABLE;
+        }
+        return !partition.isClosed() && partition.isLeadershipExpected() && hasLease.getAsBoolean()
+                ? GroupError.COORDINATOR_LOAD_IN_PROGRESS
+                : GroupError.NOT_COORDINATOR;
     }
 
     void fetchOffsets(String groupId, Consumer<GroupOffsets> callback) {
         Consumer<GroupError> onFailed = error -> callback.accept(GroupOffsets.createFailure(error));
-        serveRequest(
-                _ -> reads.addRead(error -> {
+        serveRead(
+                () -> reads.addRead(error -> {
                     if (error == GroupError.NONE) {
-                        serveRequest(leader -> callback.accept(leader.offsets().getOffsets(groupId)), onFailed);
+                        serveRead(() -> callback.accept(replayer.getStore().getOffsets(groupId)), onFailed);
                     } else {
                         onFailed.accept(error);
                     }
@@ -183,7 +199,7 @@ final class GroupCoordinator {
 
     private boolean replayLog(boolean leading) {
         int forcedElectionEpoch = partition.getInfo().forcedElectionEpoch();
-        if (leading && forcedElectionEpoch != replayedForcedElectionEpoch) {
+        if (isLeader() && forcedElectionEpoch != replayedForcedElectionEpoch) {
             // A forced election may have removed entries that this replica applied earlier.
             replayedForcedElectionEpoch = forcedElectionEpoch;
             replayer.restartReplay();

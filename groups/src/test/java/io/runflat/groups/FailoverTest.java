@@ -75,8 +75,7 @@ class FailoverTest {
 
     @Test
     void servesNothingBeforeMarkerIsCommitted() {
-        cluster.commitOffset(ORDERS_0, 5);
-        cluster.suspendCoordinator(1);
+        electLeaderThatMissedTheCommitOf(5);
         assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
         GroupListing listing = cluster.runCall(cluster.getLeader()::listGroups);
         assertThat(listing.error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
@@ -205,7 +204,6 @@ class FailoverTest {
 
     /** The new leader has applied its whole log, but cannot commit its marker. */
     @Test
-    @ExpectedToFail(value = "no-offset-fetch-after-election-without-writes", withExceptions = AssertionError.class)
     void fetchesOffsetsAfterAnElectionWhileThePartitionRefusesWrites() {
         cluster.commitOffset(ORDERS_0, 5);
         cluster.runForMs(10);
@@ -214,5 +212,36 @@ class FailoverTest {
         cluster.runForMs(10_000);
 
         assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
+    }
+
+    @Test
+    void replacedLeaderWithoutACommittedMarkerRefusesAFetch() {
+        cluster.commitOffset(ORDERS_0, 5);
+        cluster.suspendCoordinator(1);
+        log.replicas.get(1).frozen = true;
+        log.resumeCommits();
+        cluster.moveCoordinator(2);
+        cluster.commitOffset(ORDERS_0, 6);
+
+        assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no-offset-fetch-with-an-uncommitted-log-end", withExceptions = AssertionError.class)
+    void fetchesOffsetsAboveTheKnownHighWatermarkWhileThePartitionRefusesWrites() {
+        electLeaderThatMissedTheCommitOf(5);
+        cluster.runForMs(10_000);
+
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 5L));
+    }
+
+    /** Broker 1 has the acknowledged entry above its high watermark, and its marker does not commit. */
+    private void electLeaderThatMissedTheCommitOf(long offset) {
+        log.replicas.get(1).frozen = true;
+        cluster.commitOffset(ORDERS_0, offset);
+        log.replicas.get(1).frozen = false;
+        log.highWatermark--;
+        log.suspendCommits();
+        log.electLeader(1, 1);
     }
 }

@@ -1,5 +1,6 @@
 package io.runflat.groups.log;
 
+import io.runflat.common.PartitionId;
 import io.runflat.groups.log.LogEntry.Expiration;
 import io.runflat.groups.log.LogEntry.GroupChange;
 import io.runflat.groups.log.LogEntry.GroupDeletion;
@@ -8,6 +9,9 @@ import io.runflat.groups.log.LogEntry.OffsetCommit;
 import io.runflat.groups.log.LogEntry.OffsetDeletion;
 import io.runflat.groups.log.LogEntry.StaticMemberBinding;
 import io.runflat.groups.log.LogEntry.StoredOffset;
+import io.runflat.groups.model.CommittedOffset;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupOffsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,6 +37,16 @@ public final class GroupStore {
 
     public Collection<StoredGroup> getGroups() {
         return Collections.unmodifiableCollection(groups.values());
+    }
+
+    public GroupOffsets getOffsets(String groupId) {
+        StoredGroup stored = findGroup(groupId);
+        List<StoredOffset> snapshot = stored == null ? List.of() : stored.getOffsetSnapshot();
+        return new GroupOffsets(GroupError.NONE, snapshot.size(), () -> {
+            SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
+            snapshot.forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
+            return offsets;
+        });
     }
 
     /** An estimate for all groups. */
