@@ -4,13 +4,13 @@
 
 | Bug | Test | Why it is open |
 |---|---|---|
-| An isolated ISR acknowledges writes to a deleted topic | `ControllerOutageTest` | It cannot tell its isolation from an outage of the controllers. Requiring a lease would stop all writes in that outage |
+| An isolated ISR acknowledges writes to a deleted topic, and keeps revoked ACLs and credentials | `ControllerOutageTest` | It cannot tell its isolation from an outage of the controllers. Requiring a lease would stop all writes in that outage |
 | A deleted topic's name stays reserved | `TopicRecreationTest` | The reservation keeps that ISR from serving beside a successor |
 | No write commits with no controller and one ISR member down | `ControllerOutageTest` | Only a controller can remove a member |
 | A timed-out offset commit overwrites a later one | `OffsetApisTest` | A commit has no sequence number. Dropping those of closed connections would also drop the last commit of a client that exits without waiting |
 | A position in a deleted topic is committed to its successor | `OffsetApisTest` | Refusing an old leader epoch would also refuse offsets that are copied from another cluster with their epochs |
-| A lost range leaves all groups of an offsets partition without a coordinator | `SnapshotTest` | The coordinator cannot know which groups the range contained |
-| No offset is fetched after an election while writes are refused | `FailoverTest` | The leader knows what is committed only once its marker commits |
+| A lost range leaves all groups of an offsets partition without a coordinator | `SnapshotTest` | The coordinator cannot know which groups the range contained. A group that looks new may have had members or offsets in it, so any answer could be wrong |
+| No offset is fetched while writes are refused, if a new leader has entries above its high watermark | `FailoverTest` | It [cannot tell whether they were acknowledged](bug-offset-fetch-waits-for-marker.md) |
 | A fetch of expired offsets waits while nothing commits | `LogStartTest` | An election could undo a reported deletion |
 | An unreadable sector fails its directory after each restart | `DirectoryHealthTest` | Treating every read error as corruption would keep a failing disk in service |
 | A checkpoint supersedes a corrupt WAL frame without a report | `RecoveryTest` | Only recovery [reads the WAL](scrub-and-repair.md#wal-and-checkpoint) |
@@ -19,6 +19,5 @@
 | Two stalled disks delay all partitions of a producer without idempotence | `StalledPartitionTest` | Responses keep the request order, and an early error would cause duplicates |
 | An expired producer is refused twice | `LateRetryTest` | The refusals detect a batch that overtook its predecessor |
 | A follower that cannot catch up gets no substitute | `SubstitutePolicyTest` | Its broker and directory count as healthy |
-| Substitutes exceed the replica limit, and followers `group.memory.bytes` | `ClusterCapacityTest`, `MemoryLimitTest` | A refusal would cost the partition a copy |
-| Deleting a credential restores the bootstrap password | `SaslTest` | A deletion leaves no record |
+| Substitutes exceed the replica limit, and followers `group.memory.bytes` | `ClusterCapacityTest`, `MemoryLimitTest` | A refusal would cost the partition a copy. A follower that unloads its groups must load them when it is elected, and meanwhile admits more of its own |
 | A name that is repeated over 1,000 times occupies a request worker | `LargeRequestTest` | In some APIs the reader [cannot tell a key from a setting](bug-colliding-names-occupy-a-worker.md) |

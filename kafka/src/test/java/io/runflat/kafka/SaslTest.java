@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SaslTest {
     private static final SecurityConfig.Limits LIMITS = SecurityConfig.Limits.DEFAULTS;
@@ -241,7 +240,7 @@ class SaslTest {
         };
         storeCredential("alice");
         credentials.putAll(broker.securityImage.credentials());
-        broker.securityImage = new SecurityImage(AclSet.EMPTY, credentials, new TreeMap<>());
+        broker.securityImage = new SecurityImage(AclSet.EMPTY, credentials, new TreeMap<>(), Set.of());
 
         List.of("alice", "nobody", "admin").forEach(this::requestScramParameters);
 
@@ -343,14 +342,28 @@ class SaslTest {
     }
 
     @Test
-    @ExpectedToFail(value = "deleted-credential-restores-bootstrap-password", withExceptions = AssertionError.class)
-    void deletionOfACredentialDoesNotRestoreTheBootstrapPassword() {
-        storeCredential("admin");
-        logIn(broker.connectClient(), "admin");
+    void deletionOfTheBootstrapUserEndsItsSessions() throws GeneralSecurityException {
+        assertThat(logIn(client, "admin").errorCode()).isZero();
 
-        broker.securityImage = new SecurityState().createImage();
+        storeAndDeleteCredential("admin");
+        client.sendRequest(METADATA, 12);
+
+        assertThat(client.isClosedWithin(100)).isTrue();
+    }
+
+    @Test
+    void deletionOfACredentialDoesNotRestoreTheBootstrapPassword() throws GeneralSecurityException {
+        storeAndDeleteCredential("admin");
 
         assertThat(logIn(client, "admin").errorCode()).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+    }
+
+    private void storeAndDeleteCredential(String user) throws GeneralSecurityException {
+        var key = new ScramCredential.Key(user, ScramMechanism.SHA_512);
+        SecurityState state = new SecurityState();
+        state.setCredential(key, createCredential(key.mechanism(), "stored"));
+        state.setCredential(key, null);
+        broker.securityImage = state.createImage();
     }
 
     private static void setProducerQuota(TestBroker target, long bytesPerSecond) {

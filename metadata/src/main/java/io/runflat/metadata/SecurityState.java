@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -22,9 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The security part of a {@link MetadataState}, with the same owner. */
 public final class SecurityState {
+    static final int MAX_DELETED_USER_COUNT = 10_000;
+
     private final SortedSet<Acl> acls = new TreeSet<>();
     private final SortedMap<ScramCredential.Key, ScramCredential> credentials = new TreeMap<>();
     private final SortedMap<QuotaKey, Long> quotas = new TreeMap<>();
+
+    /** In the order of their last deletion. */
+    private final SequencedSet<String> deletedUsers = new LinkedHashSet<>();
 
     private SecurityImage lastImage = SecurityImage.EMPTY;
     private boolean aclsChanged;
@@ -41,6 +48,12 @@ public final class SecurityState {
 
     public void setCredential(ScramCredential.Key key, @Nullable ScramCredential credential) {
         credentials.compute(key, (_, _) -> credential);
+        if (credential == null) {
+            deletedUsers.addLast(key.user());
+            if (deletedUsers.size() > MAX_DELETED_USER_COUNT) {
+                deletedUsers.removeFirst();
+            }
+        }
         credentialsChanged = true;
     }
 
@@ -53,6 +66,8 @@ public final class SecurityState {
     public List<MetadataRecord> createRecords() {
         List<MetadataRecord> records = new ArrayList<>();
         acls.forEach(acl -> records.add(new MetadataRecord.AclAddition(acl)));
+        deletedUsers.forEach(user -> records.add(
+                new MetadataRecord.Credential(new ScramCredential.Key(user, ScramMechanism.SHA_256), null)));
         credentials.forEach((key, credential) -> records.add(new MetadataRecord.Credential(key, credential)));
         quotas.forEach((key, rate) -> records.add(new MetadataRecord.Quota(key, rate)));
         return records;
@@ -64,7 +79,10 @@ public final class SecurityState {
                 credentialsChanged
                         ? Collections.unmodifiableSortedMap(new TreeMap<>(credentials))
                         : lastImage.credentials(),
-                quotasChanged ? Collections.unmodifiableSortedMap(new TreeMap<>(quotas)) : lastImage.quotas());
+                quotasChanged ? Collections.unmodifiableSortedMap(new TreeMap<>(quotas)) : lastImage.quotas(),
+                credentialsChanged
+                        ? Collections.unmodifiableSet(new LinkedHashSet<>(deletedUsers))
+                        : lastImage.deletedUsers());
         aclsChanged = false;
         credentialsChanged = false;
         quotasChanged = false;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.metadata.security.ScramCredential;
+import io.runflat.metadata.security.ScramMechanism;
+import io.runflat.metadata.security.SecurityImage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +58,26 @@ class MetadataStateTest {
         assertThat(copy.createImage(1)).isEqualTo(state.createImage(1));
         assertThat(copy.getNextProducerId()).isEqualTo(3_000);
         assertThat(copy.getInitialLeaderEpoch()).isEqualTo(4);
+    }
+
+    @Test
+    void recordsRestoreTheLatestDeletedUsersAndTheirNewCredentials() {
+        for (int index = 0; index <= SecurityState.MAX_DELETED_USER_COUNT; index++) {
+            state.applyRecord(new MetadataRecord.Credential(
+                    new ScramCredential.Key("user-" + index, ScramMechanism.SHA_512), null));
+        }
+        var recreated = new ScramCredential.Key("user-1", ScramMechanism.SHA_256);
+        state.applyRecord(new MetadataRecord.Credential(
+                recreated, new ScramCredential(4_096, new byte[1], new byte[1], new byte[1])));
+
+        SecurityImage restored =
+                MetadataState.create(state.createRecords()).createImage(1).security();
+
+        assertThat(restored.deletedUsers())
+                .hasSize(SecurityState.MAX_DELETED_USER_COUNT)
+                .contains("user-1")
+                .doesNotContain("user-0");
+        assertThat(restored.credentials()).containsOnlyKeys(recreated);
     }
 
     private void addTopic(TopicId topicId, String name) {

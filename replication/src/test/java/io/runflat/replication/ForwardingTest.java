@@ -127,8 +127,11 @@ class ForwardingTest {
 
     @Test
     void batchThatOlderAclsAllowedIsNotStored() {
-        cluster.security =
-                new SecurityImage(new AclSet(List.of()), cluster.security.credentials(), cluster.security.quotas());
+        cluster.security = new SecurityImage(
+                new AclSet(List.of()),
+                cluster.security.credentials(),
+                cluster.security.quotas(),
+                cluster.security.deletedUsers());
         cluster.publishImage(2, 3);
 
         assertRefusedAndStored(formerLeader.appendBatch(batch.copy(), CONNECTION_ID));

@@ -16,7 +16,7 @@ record Login(
     /** Returns whether the credential was deleted, also if it was created again. A change of its password revokes nothing. */
     boolean isRevoked(SecurityImage image) {
         if (usesBootstrapPassword) {
-            return false;
+            return image.deletedUsers().contains(key.user());
         }
         ScramCredential current = image.credentials().get(key);
         return current == null

@@ -36,7 +36,7 @@ public record SecurityConfig(
         }
     }
 
-    /** Can log in while the metadata has no credential for {@code name}. */
+    /** Can log in until a credential is first stored for {@code name}. */
     public record BootstrapUser(String name, String password) {
         @Override
         public String toString() {

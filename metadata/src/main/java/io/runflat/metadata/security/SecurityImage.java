@@ -1,15 +1,20 @@
 package io.runflat.metadata.security;
 
 import java.util.Collections;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
  * Immutable. Successive images share each component that did not change, so readers key their caches by reference.
  *
  * @param quotas bytes per second
+ * @param deletedUsers the users of which a credential was deleted, whether or not they have one now
  */
 public record SecurityImage(
-        AclSet acls, SortedMap<ScramCredential.Key, ScramCredential> credentials, SortedMap<QuotaKey, Long> quotas) {
+        AclSet acls,
+        SortedMap<ScramCredential.Key, ScramCredential> credentials,
+        SortedMap<QuotaKey, Long> quotas,
+        Set<String> deletedUsers) {
     public static final SecurityImage EMPTY =
-            new SecurityImage(AclSet.EMPTY, Collections.emptySortedMap(), Collections.emptySortedMap());
+            new SecurityImage(AclSet.EMPTY, Collections.emptySortedMap(), Collections.emptySortedMap(), Set.of());
 }

@@ -131,7 +131,7 @@ final class SecuritySettings {
             BROKER,
             ValueFormat.TEXT,
             null,
-            "A user who can log in with `sasl.bootstrap.password` while the cluster has no credential for that name.");
+            "A user who can log in with `sasl.bootstrap.password` until a credential is first stored for that name.");
     static final Setting<String> BOOTSTRAP_PASSWORD =
             define("sasl.bootstrap.password", BROKER, SECRET, null, "The password of `sasl.bootstrap.user`.");
     static final Setting<Integer> MAX_RECEIVE_SIZE = define(
