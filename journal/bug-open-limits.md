@@ -12,10 +12,8 @@
 | A lost range leaves all groups of an offsets partition without a coordinator | `SnapshotTest` | The coordinator cannot know which groups the range contained. A group that looks new may have had members or offsets in it, so any answer could be wrong |
 | No offset is fetched while writes are refused, if a new leader has entries above its high watermark | `FailoverTest` | It [cannot tell whether they were acknowledged](bug-offset-fetch-waits-for-marker.md) |
 | A fetch of expired offsets waits while nothing commits | `LogStartTest` | An election could undo a reported deletion |
-| An unreadable sector fails its directory after each restart | `DirectoryHealthTest` | Treating every read error as corruption would keep a failing disk in service |
 | A checkpoint supersedes a corrupt WAL frame without a report | `RecoveryTest` | Only recovery [reads the WAL](scrub-and-repair.md#wal-and-checkpoint) |
 | A segment of format 1 or 2 serves a foreign block after its first | `RepairedVersion1Test` | Nothing in that block names its segment |
-| One log's backlog delays the others in its directory | `DirectoryHealthTest` | The WAL writes in the order of arrival |
 | Two stalled disks delay all partitions of a producer without idempotence | `StalledPartitionTest` | Responses keep the request order, and an early error would cause duplicates |
 | An expired producer is refused twice | `LateRetryTest` | The refusals detect a batch that overtook its predecessor |
 | A follower that cannot catch up gets no substitute | `SubstitutePolicyTest` | Its broker and directory count as healthy |
