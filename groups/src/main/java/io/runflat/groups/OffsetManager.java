@@ -14,11 +14,9 @@ import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.membership.Group;
 import io.runflat.groups.model.CommitRequest;
-import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupMemory;
-import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupState;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.metadata.TopicInfo;
@@ -27,8 +25,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -122,16 +118,6 @@ final class OffsetManager {
         writer.writeChange(commit, error -> {
             growth.releaseBytes();
             callback.accept(error);
-        });
-    }
-
-    GroupOffsets getOffsets(String groupId) {
-        StoredGroup stored = replayer.getStore().findGroup(groupId);
-        List<StoredOffset> snapshot = stored == null ? List.of() : stored.getOffsetSnapshot();
-        return new GroupOffsets(GroupError.NONE, snapshot.size(), () -> {
-            SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
-            snapshot.forEach(offset -> offsets.put(offset.partitionId(), offset.value()));
-            return offsets;
         });
     }
 
