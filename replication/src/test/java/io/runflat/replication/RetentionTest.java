@@ -111,14 +111,15 @@ class RetentionTest {
         renewLeases();
         writeForSeconds(4);
 
-        assertThat(first.getLog().getSizeBytes()).isBetween(20_000L, 25_000L + 2 * 4_096);
+        // retention.bytes holds 100 of the 400 keys.
+        assertThat(first.getLog().getStartOffset()).isBetween(260L, 305L);
     }
 
     /** The budget applies only beside live traffic. */
     private void writeForSeconds(int durationSeconds) {
-        for (int count = 0; count < 4 * durationSeconds; count++) {
+        for (int count = 0; count < 50 * durationSeconds; count++) {
             cluster.commitValues(encodeRecord(-1, count));
-            cluster.scheduler.runForMs(250);
+            cluster.scheduler.runForMs(20);
         }
     }
 
