@@ -13,7 +13,7 @@ One run each with three brokers and an unpaced producer on three cores, volumes 
 | Before | 309 MiB, and then every write was refused | 294 MiB | 294 MiB |
 | After | 1,337 MiB, with refusals in between | 285 MiB | 12 MiB |
 
-**Still open.** Producers are not slowed down, so a log still exceeds the limit while they outrun the compaction thread. The disk can fill until the next pass.
+**Still open.** Producers are not slowed down, so a log still exceeds the limit while they outrun the compaction thread. The disk can fill until the next pass. `RetentionTest.logThatOutrunsCompactionStaysNearRetentionBytes` is expected to fail.
 
 **Tests.** `RetentionTest`: `laggingLogIsDeletedBySizeWhileTheBackgroundBudgetIsExhausted` and the three `fullDirectory` tests.
 

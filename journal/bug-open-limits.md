@@ -1,6 +1,7 @@
 # Open bugs that need a change of design
 
 **Found by** models, in fault runs and by reading. Each test is expected to fail. The fixes below were considered, and none was built.
+The other [known issues](../README.md#known-issues) have entries of their own.
 
 | Bug | Test | Why it is open |
 |---|---|---|
@@ -15,7 +16,7 @@
 | A checkpoint supersedes a corrupt WAL frame without a report | `RecoveryTest` | Only recovery [reads the WAL](scrub-and-repair.md#wal-and-checkpoint) |
 | A segment of format 1 or 2 serves a foreign block after its first | `RepairedVersion1Test` | Nothing in that block names its segment |
 | Two stalled disks delay all partitions of a producer without idempotence | `StalledPartitionTest` | Responses keep the request order, and an early error would cause duplicates |
-| An expired producer is refused twice | `LateRetryTest` | The refusals detect a batch that overtook its predecessor |
+| An expired producer whose last batch is not found is refused twice | `LateRetryTest` | The refusals detect a batch that overtook its predecessor |
 | A follower that cannot catch up gets no substitute | `SubstitutePolicyTest` | Its broker and directory count as healthy |
 | Substitutes exceed the replica limit, and followers `group.memory.bytes` | `ClusterCapacityTest`, `MemoryLimitTest` | A refusal would cost the partition a copy. A follower that unloads its groups must load them when it is elected, and meanwhile admits more of its own |
 | A name that is repeated over 1,000 times occupies a request worker | `LargeRequestTest` | In some APIs the reader [cannot tell a key from a setting](bug-colliding-names-occupy-a-worker.md) |

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which replica decides on a deletion, and under which settings. */
 class RetentionTest {
@@ -113,6 +114,20 @@ class RetentionTest {
 
         // retention.bytes holds 100 of the 400 keys.
         assertThat(first.getLog().getStartOffset()).isBetween(260L, 305L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "compacted-log-outgrows-retention-bytes", withExceptions = AssertionError.class)
+    void logThatOutrunsCompactionStaysNearRetentionBytes() {
+        configureCompactedTopic();
+        replicas.forEach(broker -> broker.compactionLoop.setLatencyNanos(5_000_000_000L, 5_000_000_000L));
+        for (int key = 0; key < 600; key++) {
+            // The leader may delay or refuse the batch.
+            cluster.waitForResult(first.append(encodeRecord(key, 0)));
+            cluster.scheduler.runForMs(100);
+        }
+
+        assertThat(first.getLog().getSizeBytes()).isLessThanOrEqualTo(25_000L + 2 * 4_096);
     }
 
     /** The budget applies only beside live traffic. */

@@ -78,6 +78,7 @@ final class TestBroker {
     private SimulatedEventLoop walLoop;
     private final List<SimulatedEventLoop> readLoops = new ArrayList<>();
     private SimulatedEventLoop shardLoop;
+    SimulatedEventLoop compactionLoop;
     private ReplicaManager manager;
 
     static final class AppendResult {
@@ -121,6 +122,7 @@ final class TestBroker {
             secondDirectory = openDirectory("/data2", process.createIoLoop("wal2"));
             scheduler.runUntilComplete(secondDirectory.start(1));
         }
+        compactionLoop = process.createIoLoop("compaction");
         manager = new ReplicaManager(
                 id,
                 List.of(shardLoop),
@@ -128,7 +130,7 @@ final class TestBroker {
                 maxCatchUpBytes,
                 network.createTransport(process, endpoint),
                 controller,
-                new CompactionWorker(process.createIoLoop("compaction"), new TestRecordFilter(), 1 << 20, id),
+                new CompactionWorker(compactionLoop, new TestRecordFilter(), 1 << 20, id),
                 clusterClock);
         shardLoop.schedulePeriodic(HEARTBEAT_INTERVAL_MS, () -> {
             if (renewsLease) {
