@@ -3,6 +3,7 @@ package io.runflat.groups;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.GroupLogReplayer.Progress;
 import io.runflat.groups.log.LogEntry.StoredOffset;
@@ -10,11 +11,14 @@ import io.runflat.groups.log.LogTrimmer;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.ReadQueue;
 import io.runflat.groups.log.StoredGroup;
+import io.runflat.groups.model.CommitOrigin;
+import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
+import io.runflat.groups.model.ItemErrors;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
@@ -53,6 +57,7 @@ final class GroupCoordinator {
     private final LogWriter writer;
     private final ReadQueue reads;
     private final ConfirmedAnswers answers;
+    private final LateCommitFilter lateCommits;
     private final ClusterClock clock;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
@@ -80,6 +85,7 @@ final class GroupCoordinator {
         this.replayer = new GroupLogReplayer(partition);
         this.writer = new LogWriter(partition, loop, config.commitTimeoutMs());
         this.reads = new ReadQueue(partition, loop, writer, config.commitTimeoutMs());
+        this.lateCommits = new LateCommitFilter(loop, clock, replayer);
         // With a queue of their own, heartbeats do not wait behind a read that waits for a write.
         this.answers =
                 new ConfirmedAnswers(partition, loop, new ReadQueue(partition, loop, writer, config.commitTimeoutMs()));
@@ -107,6 +113,22 @@ final class GroupCoordinator {
                 leader -> answers.runRequest(
                         arrivalNanos, answer -> request.accept(leader, answer), createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
+    }
+
+    void commitOffsets(CommitRequest request, CommitOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
+        Runnable onAdmitted = () -> answerRequest(
+                loop.getClock().getMonotonicNanos(),
+                (leader, answer) -> leader.offsets().commitOffsets(request, answer),
+                ItemErrors::createUniform,
+                (ItemErrors<PartitionId> errors) -> {
+                    lateCommits.completeCommit(request, origin);
+                    callback.accept(errors);
+                });
+        lateCommits.submitCommit(new LateCommitFilter.Commit(
+                request,
+                origin,
+                onAdmitted,
+                () -> callback.accept(ItemErrors.createUniform(GroupError.COORDINATOR_NOT_AVAILABLE))));
     }
 
     /** Runs exactly one of the two arguments, inline. A heartbeat succeeds during loading, so that needs evidence too. */

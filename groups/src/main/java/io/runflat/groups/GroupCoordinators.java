@@ -3,6 +3,7 @@ package io.runflat.groups;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CoordinatorLookup;
 import io.runflat.groups.model.GroupConfig;
@@ -123,12 +124,11 @@ public final class GroupCoordinators {
     }
 
     /** Completes once the accepted offsets are committed, which they are atomically. */
-    public void commitOffsets(CommitRequest request, Consumer<ItemErrors<PartitionId>> callback) {
-        submitRequest(
+    public void commitOffsets(CommitRequest request, CommitOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
+        routeRequest(
                 request.groupId(),
-                (leader, answer) -> leader.offsets().commitOffsets(request, answer),
-                ItemErrors::createUniform,
-                callback);
+                coordinator -> coordinator.commitOffsets(request, origin, callback),
+                error -> callback.accept(ItemErrors.createUniform(error)));
     }
 
     /** Returns only committed offsets, and reflects every write that was acknowledged before this call. */

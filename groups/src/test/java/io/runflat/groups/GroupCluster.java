@@ -7,9 +7,11 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupConfig;
@@ -37,6 +39,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Three simulated brokers that share a {@link FakeLog}. Broker 0 leads at first. */
@@ -64,6 +67,7 @@ public final class GroupCluster {
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final List<GroupCoordinators> brokers = new ArrayList<>();
+    private final AtomicLong lastCommitTimeMs = new AtomicLong();
     private final List<Shards> shards = new ArrayList<>();
 
     public GroupCluster(long seed) {
@@ -145,7 +149,7 @@ public final class GroupCluster {
         runForMs(10);
     }
 
-    void runForMs(long durationMs) {
+    public void runForMs(long durationMs) {
         scheduler.runForMs(durationMs);
     }
 
@@ -166,7 +170,14 @@ public final class GroupCluster {
     }
 
     CompletableFuture<ItemErrors<PartitionId>> startCommit(CommitRequest request) {
-        return startCall(callback -> getLeader().commitOffsets(request, callback));
+        return startCall(callback -> getLeader().commitOffsets(request, createOrigin(), callback));
+    }
+
+    /** All commits come from one connection that stays open. */
+    CommitOrigin createOrigin() {
+        long nowNanos =
+                shards.getFirst().getShards().getFirst().getLoop().getClock().getMonotonicNanos();
+        return new CommitOrigin(new RequestOrigin(nowNanos, 0, 0, 0, () -> true), lastCommitTimeMs);
     }
 
     /** Commits as a client that is not a member. */

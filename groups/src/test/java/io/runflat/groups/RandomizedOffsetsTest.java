@@ -63,12 +63,15 @@ class RandomizedOffsetsTest {
     private void commitOffset(PartitionId partitionId, long offset) {
         unansweredCount++;
         cluster.getLeader()
-                .commitOffsets(GroupCluster.createCommit(MemberIdentity.NONE, -1, partitionId, offset), errors -> {
-                    unansweredCount--;
-                    if (errors.error() == GroupError.NONE) {
-                        observedOffsets.merge(partitionId, offset, Math::max);
-                    }
-                });
+                .commitOffsets(
+                        GroupCluster.createCommit(MemberIdentity.NONE, -1, partitionId, offset),
+                        cluster.createOrigin(),
+                        errors -> {
+                            unansweredCount--;
+                            if (errors.error() == GroupError.NONE) {
+                                observedOffsets.merge(partitionId, offset, Math::max);
+                            }
+                        });
     }
 
     private void fetchOffsets(int brokerId) {

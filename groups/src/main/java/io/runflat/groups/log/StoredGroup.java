@@ -59,6 +59,11 @@ public final class StoredGroup {
         return offsets.containsKey(partitionId);
     }
 
+    public boolean hasCommitAfter(PartitionId partitionId, long timeMs) {
+        StoredOffset offset = offsets.get(partitionId);
+        return offset != null && offset.commitTimestampMs() > timeMs;
+    }
+
     public boolean isUnused() {
         return offsets.isEmpty() && membership.members().isEmpty();
     }

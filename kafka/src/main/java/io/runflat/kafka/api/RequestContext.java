@@ -2,6 +2,7 @@ package io.runflat.kafka.api;
 
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.RequestOrigin;
+import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.SocketAddress;
 import java.util.function.Supplier;
@@ -31,6 +32,8 @@ public interface RequestContext {
 
     /** For a change that the handler passes on to the controller. */
     RequestOrigin getOrigin();
+
+    CommitOrigin getCommitOrigin();
 
     /** Follows the latest ACLs, so a handler that needs consistent answers calls it once. */
     Permissions getPermissions();

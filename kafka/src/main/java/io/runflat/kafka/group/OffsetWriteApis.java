@@ -88,6 +88,7 @@ final class OffsetWriteApis implements ApiFamily {
                 offsets);
         coordinators.commitOffsets(
                 commit,
+                context.getCommitOrigin(),
                 errors -> context.buildResponse(
                         offsets.size(), () -> createCommitResponse(request, image, permissions, errors)));
     }

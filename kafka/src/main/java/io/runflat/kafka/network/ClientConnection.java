@@ -10,6 +10,7 @@ import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.Shard;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ public final class ClientConnection {
     private final Executor workerFlow;
     private final ClientActivity activity = new ClientActivity();
     private final HeldBatchMemory heldBatches;
+    private final AtomicLong lastCommitTimeMs = new AtomicLong();
 
     private Runnable closeListener = () -> {};
     private long lastReadNanos;
@@ -193,6 +195,10 @@ public final class ClientConnection {
     /** Returns the time from the previous response, or the accept, to the last read. */
     long getSilenceNanos() {
         return lastReadNanos - silenceStartNanos;
+    }
+
+    AtomicLong getLastCommitTimeMs() {
+        return lastCommitTimeMs;
     }
 
     long getSilenceStartVersion() {

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.RequestOrigin;
+import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.ClientSoftware;
@@ -123,6 +124,11 @@ public final class InFlightRequest implements RequestContext {
                 silenceNanos,
                 silenceStartVersion,
                 connection.getChannel()::isOpen);
+    }
+
+    @Override
+    public CommitOrigin getCommitOrigin() {
+        return new CommitOrigin(getOrigin(), connection.getLastCommitTimeMs());
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.api.RequestContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -166,21 +167,56 @@ class OffsetApisTest {
 
     /** The client has timed out, closed its connection and committed again before the broker reads the first commit. */
     @Test
-    @ExpectedToFail(value = "timed-out-commit-overwrites-later-commit", withExceptions = AssertionError.class)
     void commitOfAClosedConnectionDoesNotOverwriteALaterCommit() {
-        WireClient closedClient = new WireClient(cluster, 0);
-        closedClient.connected = false;
+        commitBehindAnotherConnection(Duration.ZERO);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @Test
+    void dropsRetransmittedCommitWhoseCloseFollows() {
+        commitBehindAnotherConnection(Duration.ofMillis(200));
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @Test
+    void storesCommitOfAWaitingClientBehindThatOfAnotherConnection() {
+        commitBehindAnotherConnection(Duration.ofSeconds(30));
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(41);
+    }
+
+    @Test
+    void storesLastCommitOfAClientThatExitsWithoutWaiting() {
+        WireClient exitingClient = new WireClient(cluster, 0);
+        cluster.runForMs(1_000);
+        exitingClient.closeTimeNanos = exitingClient.getMonotonicNanos();
+
+        commitFirstPartition(exitingClient, 40);
+        commitFirstPartition(exitingClient, 41);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(41);
+    }
+
+    /** Commits offset 42, and then offsets 40 and 41 on a connection that was silent meanwhile. */
+    private void commitBehindAnotherConnection(Duration closeDelay) {
+        WireClient silentClient = new WireClient(cluster, 0);
+        cluster.runForMs(30_000);
+        commitOffsets(9, "", 0);
+        silentClient.closeTimeNanos = silentClient.getMonotonicNanos() + closeDelay.toNanos();
+        commitFirstPartition(silentClient, 40);
+        commitFirstPartition(silentClient, 41);
+    }
+
+    private static void commitFirstPartition(WireClient sender, long offset) {
         var topic = new OffsetCommitRequestTopic()
                 .setName("orders")
-                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(41)));
-        commitOffsets(9, "", 0);
-
-        closedClient.sendRequest(
+                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)));
+        sender.sendRequest(
                 new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic)),
                 9,
                 OffsetCommitResponseData.class);
-
-        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }
 
     private List<Errors> commitOffsets(int version, String metadata, Integer... partitionIndexes) {

@@ -3,6 +3,7 @@ package io.runflat.kafka.group;
 import io.runflat.common.EventLoop;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.groups.GroupCluster;
+import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
@@ -10,6 +11,7 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,14 +26,17 @@ final class WireClient {
     private final int brokerId;
     private final ApiRegistry registry = new ApiRegistry(() -> false);
 
+    private final AtomicLong lastCommitTimeMs = new AtomicLong();
+    private long lastResponseNanos;
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
-    boolean connected = true;
+    long closeTimeNanos = Long.MAX_VALUE;
     ClientSoftware software = ClientSoftware.OTHER;
 
     WireClient(GroupCluster cluster, int brokerId) {
         this.cluster = cluster;
         this.brokerId = brokerId;
+        this.lastResponseNanos = getMonotonicNanos();
         new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
     }
 
@@ -48,8 +53,20 @@ final class WireClient {
         ApiMessage received = transcodeMessage(request, api.key().messageType.newRequest(), (short) version);
         ApiMessage response = cluster.awaitResult(GroupCluster.<ApiMessage>startCall(
                 callback -> api.handler().accept(received, new Context((short) version, callback))));
+        if (getMonotonicNanos() < closeTimeNanos) {
+            lastResponseNanos = getMonotonicNanos();
+        }
         return responseType.cast(
                 transcodeMessage(response, api.key().messageType.newResponse(), (short) version));
+    }
+
+    long getMonotonicNanos() {
+        return cluster.getShards(brokerId)
+                .getShards()
+                .getFirst()
+                .getLoop()
+                .getClock()
+                .getMonotonicNanos();
     }
 
     private static ApiMessage transcodeMessage(ApiMessage source, ApiMessage target, short version) {
@@ -93,7 +110,14 @@ final class WireClient {
 
         @Override
         public RequestOrigin getOrigin() {
-            return new RequestOrigin(getLoop().getClock().getMonotonicNanos(), 0, 0, 0, () -> connected);
+            long nowNanos = getMonotonicNanos();
+            return new RequestOrigin(
+                    nowNanos, 0, nowNanos - lastResponseNanos, 0, () -> getMonotonicNanos() < closeTimeNanos);
+        }
+
+        @Override
+        public CommitOrigin getCommitOrigin() {
+            return new CommitOrigin(getOrigin(), lastCommitTimeMs);
         }
 
         @Override
