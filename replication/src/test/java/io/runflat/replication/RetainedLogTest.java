@@ -9,9 +9,13 @@ import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.LogStore;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +78,48 @@ class RetainedLogTest {
 
         stopRetaining();
         cluster.waitUntil(() -> leader.getLog().getRanges().getCompactedEndOffset() > 0);
+    }
+
+    @Test
+    void quarantinedFilesStayUntilTheSettingIsRemoved() throws IOException {
+        TestBroker third = cluster.getBroker(3);
+        cluster.commitValues(LongStream.range(0, 100).toArray());
+        third.crash();
+        third.fileSystem.deleteIfExists(Path.of("/data/checkpoint"));
+        third.start();
+        int fileCount = third.directory.getQuarantinedFileCount();
+        cluster.commitIsr(1, 2);
+        cluster.waitForCatchUp(3);
+        cluster.commitIsr(1, 2, 3);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(third.fileSystem.listFiles())
+                .filteredOn(file -> file.startsWith("/data/quarantine"))
+                .isNotEmpty()
+                .hasSize(fileCount);
+
+        stopRetaining();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(third.fileSystem.listFiles()).noneMatch(file -> file.startsWith("/data/quarantine"));
+    }
+
+    @Test
+    void copyInAnotherDirectoryStaysUntilTheSettingIsRemoved() {
+        TestBroker third = cluster.getBroker(3);
+        cluster.commitValues(1, 2, 3);
+        third.crash();
+        third.hasSecondDirectory = true;
+        third.start();
+        LogStore otherStore = third.secondDirectory.getLogStore(0);
+        otherStore.createLog(TestCluster.PARTITION_ID).appendMarker(1);
+        cluster.commitIsr(1, 2);
+        cluster.waitForCatchUp(3);
+        cluster.commitIsr(1, 2, 3);
+        cluster.scheduler.runForMs(1_000);
+        assertThat(otherStore.findLog(TestCluster.PARTITION_ID)).isNotNull();
+
+        stopRetaining();
+        cluster.scheduler.runForMs(1_000);
+        assertThat(otherStore.findLog(TestCluster.PARTITION_ID)).isNull();
     }
 
     private void configureTopic(Map<String, String> settings) {

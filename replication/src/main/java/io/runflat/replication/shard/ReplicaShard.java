@@ -138,8 +138,8 @@ final class ReplicaShard implements Shard {
             List.copyOf(replicas.keySet()).forEach(this::closeReplica);
             return;
         }
-        boolean replicasRemoved =
-                previous == ClusterImage.EMPTY || (retainsUnassignedLogs(previous) && !retainsUnassignedLogs(image));
+        boolean retentionEnded = logs.retainsUnassignedLogs(previous) && !logs.retainsUnassignedLogs(image);
+        boolean replicasRemoved = previous == ClusterImage.EMPTY || retentionEnded;
         if (image.topics() != previous.topics()) {
             for (TopicInfo topic : previous.topics().values()) {
                 if (!image.topics().containsKey(topic.id())) {
@@ -151,6 +151,9 @@ final class ReplicaShard implements Shard {
                     replicasRemoved |= applyTopic(topic);
                 }
             }
+        }
+        if (retentionEnded) {
+            replicas.values().forEach(replica -> logs.deleteObsoleteCopies(replica.getState()));
         }
         if (replicasRemoved) {
             logs.listPartitions().stream()
@@ -239,13 +242,9 @@ final class ReplicaShard implements Shard {
         PartitionInfo info = context.getImage().findPartition(partitionId);
         if (topic != null && isAssigned(info)) {
             openReplica(topic, partitionId);
-        } else if (!retainsUnassignedLogs(context.getImage()) && (info == null || !info.isSearchingLogs())) {
+        } else if (!logs.retainsUnassignedLogs(context.getImage()) && (info == null || !info.isSearchingLogs())) {
             logs.deleteLogs(partitionId);
         }
-    }
-
-    private boolean retainsUnassignedLogs(ClusterImage image) {
-        return image.overrides().retainsUnassignedLogs(context.getBrokerId());
     }
 
     private void openReplica(TopicInfo topic, PartitionId partitionId) {

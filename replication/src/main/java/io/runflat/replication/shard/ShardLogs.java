@@ -84,9 +84,14 @@ final class ShardLogs {
         return broker != null && ReplicaCondition.hasDirectory(broker, directoryId);
     }
 
+    /** After an accepted loss of metadata, the image does not show which data has another copy. */
+    boolean retainsUnassignedLogs(ClusterImage image) {
+        return image.overrides().retainsUnassignedLogs(shard.getBrokerId());
+    }
+
     /** The first shard acts for the whole broker. */
     void releaseQuarantinedFiles(ClusterImage image) {
-        if (shardIndex == 0) {
+        if (shardIndex == 0 && !retainsUnassignedLogs(image)) {
             List<DirectoryId> directoryIds =
                     directories.stream().map(DataDirectory::getId).toList();
             directories.forEach(directory -> directory.releaseQuarantinedFiles(
@@ -144,6 +149,7 @@ final class ShardLogs {
      */
     void deleteObsoleteCopies(ReplicaState replica) {
         if (directories.size() == 1
+                || retainsUnassignedLogs(shard.getImage())
                 || !replica.getInfo().isr().contains(shard.getBrokerId())
                 || !replica.isComplete()
                 || replica.getLog().getDamage().findCorruptRange(0) != null
