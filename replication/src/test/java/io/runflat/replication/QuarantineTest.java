@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -66,6 +67,24 @@ class QuarantineTest {
         cluster.scheduler.runForMs(1_000);
 
         assertThat(listQuarantinedFiles()).isNotEmpty();
+    }
+
+    @Test
+    void fileCountExcludesFilesThatAnOperatorDeleted() throws IOException {
+        cluster.scheduler.runUntilComplete(
+                third.directory.writeQuarantinedFile("discarded.log", 0, ByteBuffer.allocate(1)));
+        List<Path> files = listQuarantinedFiles();
+        assertThat(third.directory.getQuarantinedFileCount()).isEqualTo(files.size());
+
+        for (Path file : files.subList(1, files.size())) {
+            third.fileSystem.deleteIfExists(file);
+        }
+        cluster.scheduler.runForMs(1_000);
+        assertThat(third.directory.getQuarantinedFileCount()).isOne();
+
+        third.fileSystem.deleteIfExists(files.getFirst());
+        cluster.scheduler.runForMs(1_000);
+        assertThat(third.directory.getQuarantinedFileCount()).isZero();
     }
 
     private List<Path> listQuarantinedFiles() {

@@ -10,10 +10,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,7 +44,9 @@ final class Quarantine {
     /** By the ID of their partition. The checkpoint and the WAL files belong to all partitions, and have an empty key. */
     private final Map<String, List<Path>> filesByPartition = new TreeMap<>();
 
-    private final Set<Path> writtenFiles = new HashSet<>();
+    /** All files, including those written since the start, in the order of the next check for their existence. */
+    private final SequencedSet<Path> knownFiles = new LinkedHashSet<>();
+
     private volatile int fileCount;
 
     Quarantine(DirectoryContext context) {
@@ -85,7 +87,7 @@ final class Quarantine {
         }
         if (position == 0) {
             fileSystem.syncDirectory(target);
-            writtenFiles.add(target.resolve(name));
+            knownFiles.add(target.resolve(name));
             countFiles();
         }
     }
@@ -97,8 +99,18 @@ final class Quarantine {
     }
 
     private void countFiles() {
-        fileCount = writtenFiles.size()
-                + filesByPartition.values().stream().mapToInt(List::size).sum();
+        fileCount = knownFiles.size();
+    }
+
+    /** Stops counting files that an operator has deleted. Each call checks only up to the next file that exists. */
+    void removeDeletedFiles() throws IOException {
+        while (!knownFiles.isEmpty() && !fileSystem.exists(knownFiles.getFirst())) {
+            knownFiles.removeFirst();
+        }
+        if (!knownFiles.isEmpty()) {
+            knownFiles.addLast(knownFiles.getFirst());
+        }
+        countFiles();
     }
 
     void loadFiles() throws IOException {
@@ -120,6 +132,7 @@ final class Quarantine {
                         .add(root.resolve(incident).resolve(name));
             }
         }
+        filesByPartition.values().forEach(knownFiles::addAll);
         countFiles();
         if (fileCount > 0) {
             LOGGER.warn(
@@ -128,7 +141,7 @@ final class Quarantine {
         }
     }
 
-    /** The files that were found at start-up or written since, and have not been released. Thread-safe. */
+    /** The files that were found at start-up or written since, and have not been released or deleted. Thread-safe. */
     int getFileCount() {
         return fileCount;
     }
@@ -153,6 +166,7 @@ final class Quarantine {
                 released.addAll(filesByPartition.remove(key));
             }
         }
+        released.forEach(knownFiles::remove);
         countFiles();
         return released;
     }

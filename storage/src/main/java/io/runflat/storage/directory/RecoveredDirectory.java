@@ -239,6 +239,7 @@ final class RecoveredDirectory implements DataDirectory {
         checkWalFile();
         checkFreeSpace();
         services.segmentFiles().deleteFiles(quarantine.takeReleasedPaths());
+        quarantine.removeDeletedFiles();
         segmentCopier.collectGarbage();
         maintainWal();
         rewriteRecoveryFilesIfDue();
