@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the checksummed files that can be repaired. A bad block reads as zeros, so the caller finds it as corruption. An error
+ * Reads checksummed files. A bad block reads as zeros, so the caller finds it as corruption. An error
  * that is intermittent, affects the whole volume or exceeds {@link #MAX_BAD_BLOCK_COUNT} is thrown. Thread-safe.
  */
 public final class BlockReader {
@@ -60,6 +60,11 @@ public final class BlockReader {
             destination.position(startIndex + sizeBytes);
             return sizeBytes;
         }
+    }
+
+    /** Returns whether a read has returned zeros in place of the block at {@code position}. */
+    public boolean isBadBlock(Path path, long position) {
+        return badBlocks.contains(new BadBlock(path, position));
     }
 
     private static boolean tryReadBlock(FileHandle file, ByteBuffer block, long position) {

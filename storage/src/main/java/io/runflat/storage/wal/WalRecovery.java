@@ -20,7 +20,8 @@ import java.util.Map;
 
 /**
  * Replays the chain of frames with consecutive sequence numbers, and decides why it ends. A stale frame in a recycled
- * file has a lower sequence, so it ends the chain like a torn one. Runs on the background loop.
+ * file has a lower sequence, so it ends the chain like a torn one. An unreadable block is an error only if it may
+ * continue the chain. Runs on the background loop.
  */
 public final class WalRecovery {
     private static final long DAMAGED_FIRST_BLOCK = -1;
@@ -54,9 +55,9 @@ public final class WalRecovery {
             nextFileIndex = Math.max(nextFileIndex, file.index() + 1);
             try (FileHandle handle = openFile(file)) {
                 if (handle.getSize() == file.sizeBytes()) {
-                    firstSequences.put(file, readSequence(handle, 0));
+                    firstSequences.put(file, readSequence(handle, file, 0));
                 } else {
-                    unusableFiles.add(context.path().resolve(file.getRelativePath()));
+                    unusableFiles.add(getPath(file));
                 }
             }
         }
@@ -71,12 +72,14 @@ public final class WalRecovery {
                 endIndex);
         sharedEndIndex = endIndex;
         for (int index = firstIndex; index < endIndex; index++) {
-            try (FileHandle handle = openFile(new WalFile(index, 0, true))) {
+            WalFile file = new WalFile(index, 0, true);
+            try (FileHandle handle = openFile(file)) {
                 long trailerPosition = Blocks.alignDown(handle.getSize()) - BLOCK_SIZE;
                 if (trailerPosition > 0
-                        && readSequence(handle, trailerPosition) == FrameHeader.UNUSED_FILE.sequence()) {
+                        && (readSequence(handle, file, trailerPosition) == FrameHeader.UNUSED_FILE.sequence()
+                                || context.blockReader().isBadBlock(getPath(file), trailerPosition))) {
                     firstSequences.put(
-                            new WalFile(index, Math.toIntExact(trailerPosition), true), readSequence(handle, 0));
+                            new WalFile(index, Math.toIntExact(trailerPosition), true), readSequence(handle, file, 0));
                 } else {
                     sharedFileLost = true;
                 }
@@ -124,7 +127,14 @@ public final class WalRecovery {
         while (cursor.isAtEndOfFile() && replayNextFile(decoder)) {
             liveFiles.add(cursor.file());
         }
-        discardedFrame |= cursor.isAtEndOfFile() && firstSequences.containsValue(DAMAGED_FIRST_BLOCK);
+        for (Map.Entry<WalFile, Long> entry : firstSequences.entrySet()) {
+            if (cursor.isAtEndOfFile() && entry.getValue() == DAMAGED_FIRST_BLOCK) {
+                if (!liveFiles.contains(entry.getKey())) {
+                    requireReadable(entry.getKey(), 0, BLOCK_SIZE);
+                }
+                discardedFrame = true;
+            }
+        }
         if (!liveFiles.isEmpty()) {
             // A killed process may have left its last write readable but not durable.
             try (FileHandle handle = openFile(liveFiles.getLast())) {
@@ -157,7 +167,7 @@ public final class WalRecovery {
                 firstSequences.remove(file);
             }
             if (!file.shared() && mayBeNeeded) {
-                retiredFiles.add(context.path().resolve(file.getRelativePath()));
+                retiredFiles.add(getPath(file));
             }
         }
         cursor = WalCursor.beforeAnyFile(sequence + blockCount);
@@ -191,11 +201,13 @@ public final class WalRecovery {
         while (!next.isAtEndOfFile()) {
             FrameHeader header = FrameHeader.decodeHeader(content, next.position(), salt);
             if (header == null || header.sequence() != next.sequence()) {
+                requireReadable(start.file(), next.position(), BLOCK_SIZE);
                 discardedFrame =
                         header == null && FrameHeader.isDamagedHeader(content, next.position(), next.sequence());
                 return;
             }
             if (!header.hasIntactPayload(content, next.position())) {
+                requireReadable(start.file(), next.position(), header.getFrameBytes());
                 CodeProbes.recordHit("storage.torn_tail");
                 discardedFrame = true;
                 return;
@@ -209,6 +221,16 @@ public final class WalRecovery {
             next = next.skipFrame(header.getFrameBytes());
             cursor = next;
             discardedFrame = false;
+        }
+    }
+
+    /** The read error may be transient, and discarding the frame would make its loss permanent. */
+    private void requireReadable(WalFile file, int startPosition, int sizeBytes) throws IOException {
+        for (int position = startPosition; position < startPosition + sizeBytes; position += BLOCK_SIZE) {
+            if (context.blockReader().isBadBlock(getPath(file), position)) {
+                throw new IOException("The block at position " + position + " of " + getPath(file)
+                        + " is unreadable and may hold acknowledged records. Replace the disk if this recurs");
+            }
         }
     }
 
@@ -248,8 +270,8 @@ public final class WalRecovery {
         return false;
     }
 
-    private long readSequence(FileHandle handle, long position) throws IOException {
-        boolean complete = handle.read(content.clear().limit(BLOCK_SIZE), position) == BLOCK_SIZE;
+    private long readSequence(FileHandle handle, WalFile file, long position) throws IOException {
+        boolean complete = readContent(handle, file, position, BLOCK_SIZE) == BLOCK_SIZE;
         FrameHeader header = complete ? FrameHeader.decodeHeader(content, 0, salt) : null;
         return header == null ? DAMAGED_FIRST_BLOCK : header.sequence();
     }
@@ -259,11 +281,20 @@ public final class WalRecovery {
             content = Blocks.allocateBuffer(file.sizeBytes());
         }
         try (FileHandle handle = openFile(file)) {
-            handle.read(content.clear().limit(file.sizeBytes()), 0);
+            readContent(handle, file, 0, file.sizeBytes());
         }
     }
 
+    private int readContent(FileHandle handle, WalFile file, long position, int sizeBytes) throws IOException {
+        return context.blockReader()
+                .readBlocks(handle, getPath(file), content.clear().limit(sizeBytes), position);
+    }
+
+    private Path getPath(WalFile file) {
+        return context.path().resolve(file.getRelativePath());
+    }
+
     private FileHandle openFile(WalFile file) throws IOException {
-        return context.fileSystem().openFile(context.path().resolve(file.getRelativePath()), OpenMode.DIRECT_READ);
+        return context.fileSystem().openFile(getPath(file), OpenMode.DIRECT_READ);
     }
 }
