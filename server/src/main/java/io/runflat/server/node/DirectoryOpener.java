@@ -81,7 +81,10 @@ final class DirectoryOpener {
                     attempt.path,
                     error.toString());
         } else if (error != null) {
-            result.completeExceptionally(error);
+            LOG.error(
+                    "Recovery of data directory {} failed, so its replicas are offline until a restart. Keep its files and replace it with an empty directory if this recurs",
+                    attempt.path,
+                    error);
         }
         if (!attempt.hasEnded) {
             attempt.hasEnded = true;
