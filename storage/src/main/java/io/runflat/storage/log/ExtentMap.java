@@ -122,10 +122,13 @@ final class ExtentMap {
         flushTarget = target;
     }
 
-    /** Adds the offsets by which {@code written} exceeds {@code target}, except those that a replacement provides. */
+    /**
+     * Adds the offsets by which {@code written} exceeds {@code target}, except those that a replacement provides. If there
+     * are none, the file is not writable, and the next flush starts a new segment.
+     */
     List<Segment> completeFlush(Segment target, Segment written) {
         flushTarget = null;
-        appendableSegment = written;
+        appendableSegment = written.endOffset() > target.endOffset() ? written : null;
         long offset = target.endOffset();
         IndexEntry entry = target.endPosition() == 0
                 ? IndexEntry.createFirstEntry(target)

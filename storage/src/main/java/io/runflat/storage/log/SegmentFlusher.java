@@ -12,16 +12,22 @@ import io.runflat.storage.memory.LogTail;
 import io.runflat.storage.memory.MemoryBudget;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.wal.BatchLocation;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a shard's committed data moves to segments: once a log has a large run, when memory is short, for a
  * checkpoint, or by age. Owned by the shard's event loop.
  */
 final class SegmentFlusher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFlusher.class);
+
     /** A completion waits for a turn of the shard's loop, so small flushes need a deep queue to keep the disk busy. */
     private static final int MAX_RUNNING_FLUSHES = 32;
 
@@ -134,20 +140,36 @@ final class SegmentFlusher {
         CompressionBackoff backoff = log.flushProgress.compressionBackoff;
         boolean compresses = !shard.services.walWriter().isCompressionSuspended() && !backoff.skipAttempt();
         shard.services.context().background().submitPacedTask(() -> {
-            Segment written = shard.services.segmentWriter().appendRuns(target, runs, locations, compresses);
+            Segment written = appendIfWritable(target, runs, locations, compresses);
+            boolean isWritten = written.endOffset() > target.endOffset();
             shard.loop.execute(() -> {
                 shard.memory.unpinRuns(runs);
                 runningBytes -= sizeBytes;
                 // A small flush does not predict the compression of the next one, and referenced batches are not
                 // sampled.
                 if (compresses
+                        && isWritten
                         && sizeBytes >= config.segments().relogLimitBytes()
                         && written.sharedBytes() == target.sharedBytes()) {
                     backoff.recordAttempt(written.endPosition() - Blocks.alignUp(target.endPosition()) < sizeBytes);
                 }
-                completeFlush(log, generation, target, written, takesAll);
+                completeFlush(log, generation, target, written, takesAll && isWritten);
             });
         });
+    }
+
+    /** Returns {@code target} if an operator has restored its file with another owner. Runs on the background loop. */
+    private Segment appendIfWritable(
+            Segment target, List<BatchRun> runs, List<BatchLocation> locations, boolean compresses) throws IOException {
+        try {
+            return shard.services.segmentWriter().appendRuns(target, runs, locations, compresses);
+        } catch (AccessDeniedException e) {
+            if (target.endPosition() == 0) {
+                throw e;
+            }
+            LOGGER.warn("Permission to write {} is denied, so its log continues in a new segment", e.getFile());
+            return target;
+        }
     }
 
     /** A flush writes one segment, so tiny segments grow with the backlog, which would otherwise fill the directory's memory. */

@@ -5,7 +5,6 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
 import io.runflat.common.file.FileHandle;
-import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.storage.CompactionState;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
@@ -107,8 +106,8 @@ public final class SegmentFiles {
     public void syncFiles(List<Path> paths) throws IOException {
         for (Path path : paths) {
             if (unsyncedFiles.remove(path)) {
-                try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
-                    file.sync();
+                try {
+                    syncFile(path);
                 } catch (DiskFullException e) {
                     throw new IOException("Sync of " + path + " failed, and a retry could hide lost data", e);
                 }
@@ -117,6 +116,17 @@ public final class SegmentFiles {
         }
         if (!paths.isEmpty()) {
             context.scheduler().recordSyncs(paths.size());
+        }
+    }
+
+    /** Needs no write permission, since an operator may have restored the file with another owner. */
+    private void syncFile(Path path) throws IOException {
+        try (FileHandle file = StoredFiles.openIfReadable(context.fileSystem(), path)) {
+            if (file != null) {
+                file.sync();
+            } else if (context.fileSystem().exists(path)) {
+                trySyncVolume();
+            }
         }
     }
 
