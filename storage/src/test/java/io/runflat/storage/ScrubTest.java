@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,8 +116,47 @@ final class ScrubTest {
 
         long passMs = measurePassMs(StorageConfig.Scrub.DEFAULT.scalesWithRetention(), retentionMs, isLimitedBySize);
 
-        // Without appends, the age of a log that is limited by size grows during the pass.
-        assertThat(passMs).isBetween(retentionMs / 2, isLimitedBySize ? retentionMs * 8 / 5 : retentionMs);
+        assertThat(passMs).isBetween(retentionMs / 2, retentionMs);
+    }
+
+    /** The retention needs more than an eighth of the base rate, but less than all of it. */
+    @Test
+    void onlyShardWithDataScrubsAtTheBaseRateOfTheDirectory() {
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(BYTES_PER_SECOND / 10, 1_000, true));
+        storage.shardCount = 8;
+        long expectedMs = 10 * PASS_MS;
+        storage.startDirectory()
+                .findLog(0)
+                .setConfig(new LogConfig(6 * expectedMs, LogConfig.UNLIMITED, 50_000, Long.MAX_VALUE));
+        long startMs = storage.scheduler.getNowMs();
+
+        waitForPasses(1);
+
+        assertThat(storage.scheduler.getNowMs() - startMs).isBetween(expectedMs * 8 / 10, expectedMs * 12 / 10);
+    }
+
+    /** The other shard has little data, and would use the whole base rate for repeated passes. */
+    @Test
+    void shardGetsTheRateOfItsRetentionWhileAnotherUsesTheBaseRate() {
+        int otherIndex = IntStream.range(1, 100)
+                .filter(index -> SimulatedStorage.getPartitionId(index).getShardIndex(2)
+                        != SimulatedStorage.getPartitionId(0).getShardIndex(2))
+                .findFirst()
+                .orElseThrow();
+        storage.config = storage.config.withScrub(StorageConfig.Scrub.DISABLED);
+        storage.startDirectory().appendCommittedBatches(storage.createLog(otherIndex), 200, BATCH_SIZE);
+        storage.closeDirectory();
+        storage.config = storage.config.withScrub(new StorageConfig.Scrub(BYTES_PER_SECOND / 10, 1_000, true));
+        long retentionMs = 15 * PASS_MS;
+        storage.startDirectory()
+                .findLog(0)
+                .setConfig(new LogConfig(retentionMs, LogConfig.UNLIMITED, 50_000, Long.MAX_VALUE));
+        long startMs = storage.scheduler.getNowMs();
+
+        waitForPasses(1);
+
+        assertThat(storage.findLog(0).getStartOffset()).isZero();
+        assertThat(storage.scheduler.getNowMs() - startMs).isLessThan(retentionMs);
     }
 
     @Test

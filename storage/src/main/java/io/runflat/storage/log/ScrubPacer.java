@@ -6,8 +6,8 @@ import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Paces the scrub of one shard. The shards share the directory's configured rate. One that needs more than an equal share to
- * complete a pass within the retention of its logs uses its own rate instead. Owned by the shard's event loop.
+ * Paces the scrub of one shard. The shards share the directory's configured rate. Whenever that would delay a read more than
+ * the rate that completes a pass within the retention of its logs, a shard uses the latter. Owned by the shard's event loop.
  */
 final class ScrubPacer {
     private static final long UPDATE_INTERVAL_MS = 10_000;
@@ -24,7 +24,10 @@ final class ScrubPacer {
     private final int minReadCost;
 
     private final TokenBucket retentionRate;
-    private TokenBucket activeRate;
+
+    /** Never falls during a pass: logs that have aged or shrunk meanwhile give the remaining ones no more time. */
+    private double retentionBytesPerSecond;
+
     private long nextUpdateMs = Long.MIN_VALUE;
 
     /** {@code logs} is a live view. */
@@ -34,7 +37,11 @@ final class ScrubPacer {
         this.minReadCost = shard.config.segments().ioBytes() / 8;
         this.retentionRate =
                 new TokenBucket(0, minReadCost, shard.loop.getClock().getMonotonicNanos());
-        this.activeRate = shard.services.scrubRate();
+    }
+
+    void startPass() {
+        retentionBytesPerSecond = 0;
+        nextUpdateMs = Long.MIN_VALUE;
     }
 
     /** Returns the delay before the next read, in nanoseconds. */
@@ -44,7 +51,12 @@ final class ScrubPacer {
             nextUpdateMs = shard.getTickTimeMs() + UPDATE_INTERVAL_MS;
             updateRate(nowNanos);
         }
-        return activeRate.consumeTokens(Math.max(readBytes, minReadCost), nowNanos);
+        double cost = Math.max(readBytes, minReadCost);
+        TokenBucket sharedRate = shard.services.scrubRate();
+        double sharedDelaySeconds = sharedRate.getWaitNanos(nowNanos) / 1e9
+                + cost / shard.config.scrub().bytesPerSecond();
+        boolean needsOwnRate = retentionBytesPerSecond * sharedDelaySeconds > cost;
+        return (needsOwnRate ? retentionRate : sharedRate).consumeTokens(cost, nowNanos);
     }
 
     private void updateRate(long nowNanos) {
@@ -54,10 +66,10 @@ final class ScrubPacer {
                     shard.config.scrub().intervalMs());
             bytesPerSecond += 1_000.0 * log.state.extents.getStoredBytes() / passMs;
         }
-        retentionRate.setRate(bytesPerSecond, minReadCost, nowNanos);
-        boolean exceedsShare = bytesPerSecond * shard.memory.getBudget().getShardCount()
-                > shard.config.scrub().bytesPerSecond();
-        activeRate = exceedsShare ? retentionRate : shard.services.scrubRate();
+        if (bytesPerSecond > retentionBytesPerSecond) {
+            retentionBytesPerSecond = bytesPerSecond;
+            retentionRate.setRate(bytesPerSecond, minReadCost, nowNanos);
+        }
     }
 
     /** A log that has reached {@code retention.bytes} keeps a segment for the age of its oldest one. */

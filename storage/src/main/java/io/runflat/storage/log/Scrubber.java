@@ -78,6 +78,7 @@ final class Scrubber {
     private void startPass() {
         if (shard.config.scrub().isEnabled()) {
             passRunning = true;
+            pacer.startPass();
             nextPassMs = shard.getTickTimeMs() + shard.config.scrub().intervalMs();
             logs.stream()
                     .sorted(Comparator.comparingLong(log -> log.state.integrity.scrubSequence))
