@@ -6,7 +6,7 @@ A tester (a model) filled a follower, forced an election during its absence and 
 [has followed the forced election](bug-returning-replica-deletes-new-records.md), and a full follower did not subscribe.
 
 **Fix.** Such a follower subscribes until the leader has compared the logs once. It takes no batch. The poll then adopts the log start up to the end of the common prefix.
-Records after it may be a last copy, so they stay until the quarantine has space. If the leader has deleted the point of divergence, its first offset is the limit, as in a reset.
+Records after it may be a last copy, so they stay until the quarantine has space. The first version also deleted records [if the leader had deleted the point of divergence](bug-full-follower-deletes-discarded-records.md).
 
 Adopting the whole log start was rejected: it would delete discarded records that a follower with free space quarantines.
 

@@ -150,16 +150,16 @@ inline fetch_entry() {
     skip
 }
 
-/* Retention or DeleteRecords, with EpochTable.removeEpochsEndingBelow. */
-inline advance_start_offset() {
-    start_offset[self]++;
+/* EpochTable.removeEpochsEndingBelow, for any number of retained epochs: removes the oldest one if it is deleted. */
+inline remove_oldest_epoch() {
+    kept = history[self] & ~LOWEST(history[self]);
     FOR_EACH_EPOCH(i) {
         found_offset = RECORD_COUNT(log[self] & ENTRIES_BELOW(i));
 #ifdef NO_BOUNDARY_EPOCH
         found_offset--;
 #endif
         if
-        :: HAS(history[self], i) && found_offset < start_offset[self] -> history[self] = history[self] & ~(BIT(i) - 1)
+        :: HAS(kept, i) && found_offset < start_offset[self] -> history[self] = kept
         :: else
         fi
     }
@@ -194,7 +194,8 @@ end:
     }
     :: d_step { self == leader -> log[self] = log[self] | RECORD(epoch) }
     :: d_step { self == leader -> committed = log[self]; committed_offset[self] = END_OFFSET(self) }
-    :: d_step { start_offset[self] < START_LIMIT -> advance_start_offset() }
+    :: d_step { start_offset[self] < START_LIMIT -> start_offset[self]++ }
+    :: d_step { start_offset[self] > 0 -> remove_oldest_epoch() }
 
     /* A restart may lower the committed offset. A wiped disk has an empty log. */
     :: d_step { self != leader -> following = following & ~BIT(self); committed_offset[self] = start_offset[self] }

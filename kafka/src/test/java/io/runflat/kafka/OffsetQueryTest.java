@@ -165,6 +165,15 @@ class OffsetQueryTest {
     }
 
     @Test
+    void deletedEpochEndsAtTheLogStart() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        partition.epochStartOffsets.putAll(Map.of(2, 0L, 5, 1L));
+        partition.advanceLogStartOffset(2, 0, _ -> {});
+
+        assertThat(List.of(2, 4)).map(epoch -> describeEpochEnd(epoch, 4)).containsExactly("2:2", "4:2");
+    }
+
+    @Test
     void version2GetsTheEndOfThePreviousEpochUnlessAForcedElectionFollowed() {
         partition.addBatch(createBatch("none", 1, 1, 2, 3, 4));
         partition.epochStartOffsets.putAll(Map.of(1, 0L, 2, 1L, 4, 2L, 5, 3L));

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the other replicas keep when a forced leader lacks some of their records. */
 class ForcedElectionTest {
@@ -72,6 +74,32 @@ class ForcedElectionTest {
         assertThat(second.readCommitted()).isEqualTo(listValues(0, 10));
         assertThat(readQuarantine(second)).containsExactly(10L);
         assertThat(second.directory.getQuarantinedFileCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, 0, 10", "20, 0, 10", "25, 0, 10", "15, 100, 0", "20, 100, 0", "25, 100, 0"})
+    void recordsAreQuarantinedAfterTheLeaderDeletedTheirOffsets(long startOffset, int electionCount, long firstValue)
+            throws IOException {
+        commitWithoutThird(10, 20);
+        cluster.waitUntil(() -> second.getLog().getDurableOffset() == 20);
+        second.crash();
+        forceElectionOfThird();
+        first.start();
+        cluster.publishImage();
+        cluster.waitUntil(() -> first.getLog() != null && first.getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.commitIsr(3, 1);
+        cluster.repeatElection(electionCount);
+        commitRange(100, 120);
+        third.execute(() -> third.getPartition().advanceLogStartOffset(startOffset, 5_000, _ -> {}));
+        cluster.waitUntil(() -> third.getLog().getStartOffset() == startOffset);
+        cluster.scheduler.runForMs(1_000);
+
+        second.start();
+        cluster.publishImage();
+        cluster.waitUntil(() -> second.getLog() != null);
+        admitSecond();
+
+        assertThat(readQuarantine(second)).isEqualTo(listValues(firstValue, 20));
     }
 
     @Test

@@ -59,15 +59,80 @@ class FullFollowerElectionTest {
     }
 
     /** The leader has deleted the epoch in which the logs diverge. */
-    @Test
-    void divergedFollowerAdoptsALogStartThatPrecedesItsReturn() {
+    @ParameterizedTest
+    @ValueSource(longs = {115, 150, 155})
+    void divergedFollowerAdoptsALogStartThatPrecedesItsReturn(long startOffset) {
         divergeThird();
+        commitValues(40);
+        deleteRecords(startOffset);
+
+        startThird();
+
+        assertThirdRetainsRecordsFrom(100);
+    }
+
+    @Test
+    void laggingFollowerAdoptsALogStartThatPrecedesItsReturn() {
+        fillThird();
+        commitValues(10);
+        forceElectionOfFirst();
+        commitValues(10);
         deleteRecords(115);
 
         startThird();
 
         assertThat(third.getLog().getStartOffset()).isBetween(100L, 115L);
+        assertThat(third.directory.getQuarantinedFileCount()).isZero();
+    }
+
+    @Test
+    void followerDeletesNothingIfTheLeaderLacksTheHistoryForAComparison() {
+        divergeThird();
+        cluster.repeatElection(100);
+        commitValues(40);
+        deleteRecords(155);
+
+        startThird();
+
+        assertThirdRetainsRecordsFrom(0);
+    }
+
+    /** Broker 3 has epochs 0, 1 and 3, and the leader 0, 1, 2 and 4. Their epoch 1 ends at 120 and 110. */
+    @Test
+    void commonPrefixEndsInTheLastEpochThatBothLogsHave() {
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.waitUntil(second.getPartition()::isMarkerCommitted);
+        commitValues(10);
+        waitUntilDurable(first);
+        first.crash();
+        cluster.commitIsr(2, 3);
+        commitValues(10);
+        waitUntilDurable(third);
+        List.of(second, third).forEach(TestBroker::crash);
+        first.start();
+        forceElection(1);
+        cluster.scheduler.runForMs(1_000);
+        first.crash();
+        List.of(second, third).forEach(TestBroker::start);
+        forceElection(2);
+        cluster.waitUntil(() -> third.getLog() != null && third.getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.commitIsr(2, 3);
+        divergeThirdAfter(30);
+        startThird();
+
+        deleteRecords(125);
+
+        assertThirdRetainsRecordsFrom(110);
+    }
+
+    /** The records stay in the log while the directory is full, and then move to the quarantine. */
+    private void assertThirdRetainsRecordsFrom(long startOffset) {
+        assertThat(third.getLog().getStartOffset()).isEqualTo(startOffset);
         assertThat(third.getLog().getEndOffset()).isEqualTo(150);
+        third.fileSystem.setFull(false);
+        cluster.waitUntil(() -> third.getLog().getEndEpoch() == cluster.leaderEpoch);
+        assertThat(third.fileSystem.listFiles())
+                .anyMatch(path -> path.toString().matches(".*_" + startOffset + "_150_\\d+_discarded.log"));
     }
 
     /** Broker 3 ends at offset 150 and the leader at 120. They match below 100. */
@@ -75,7 +140,11 @@ class FullFollowerElectionTest {
         first.crash();
         cluster.electLeader(2, List.of(2, 3));
         cluster.waitUntil(second.getPartition()::isMarkerCommitted);
-        commitValues(50);
+        divergeThirdAfter(50);
+    }
+
+    private void divergeThirdAfter(int valueCount) {
+        commitValues(valueCount);
         waitUntilDurable(third);
         fillThird();
         second.crash();
@@ -93,9 +162,13 @@ class FullFollowerElectionTest {
         cluster.commitIsr(cluster.isr.stream().filter(brokerId -> brokerId != 3).toArray(Integer[]::new));
     }
 
-    private void forceElectionOfFirst() {
+    private void forceElection(int brokerId) {
         cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
-        cluster.electLeader(1, List.of(1));
+        cluster.electLeader(brokerId, List.of(brokerId));
+    }
+
+    private void forceElectionOfFirst() {
+        forceElection(1);
         cluster.waitUntil(() -> second.getLog() != null && second.getLog().getEndEpoch() == cluster.leaderEpoch);
         cluster.commitIsr(1, 2);
         cluster.waitForCatchUp(2);

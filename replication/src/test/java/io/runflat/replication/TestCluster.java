@@ -108,6 +108,15 @@ final class TestCluster implements ControllerChannel {
         publishImage(brokerIds);
     }
 
+    /** Gives the leader {@code electionCount} further epochs, each with a committed marker. */
+    void repeatElection(int electionCount) {
+        for (int index = 0; index < electionCount; index++) {
+            electLeader(leader, isr);
+            waitUntil(() -> getBroker(leader).getLog().getEndEpoch() == leaderEpoch
+                    && getBroker(leader).getPartition().isMarkerCommitted());
+        }
+    }
+
     void commitIsr(Integer... newIsr) {
         isr = List.of(newIsr);
         publishImage();

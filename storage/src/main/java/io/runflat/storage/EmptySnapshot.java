@@ -5,6 +5,11 @@ import io.runflat.storage.file.FormatVersion;
 
 record EmptySnapshot(LogPosition start) implements LogSnapshot {
     @Override
+    public int getFirstEpoch() {
+        return start.epoch();
+    }
+
+    @Override
     public int getPieceCount() {
         return 1;
     }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A live view of a log's epoch markers. Epochs without records are kept, because elections compare them. Only epochs
- * that end below the log's start offset are dropped.
+ * that end below the log's start offset are dropped, except for the latest ones.
  */
 public interface EpochHistory {
     /** Returns the highest epoch at or below {@code epoch} and the offset at which it ends, or null if there is none. */

@@ -16,6 +16,9 @@ public interface LogSnapshot {
     /** The batch boundary from which the follower continues. */
     LogPosition start();
 
+    /** The lowest epoch of the history. */
+    int getFirstEpoch();
+
     /** At least 1. */
     int getPieceCount();
 

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.history.EpochTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,11 @@ final class LogRangesTest {
 
     @Test
     void skipAdoptsTheDeletionOfEpochsThatTheSourceHasDropped() {
-        source.advanceStartOffset(250, () -> {});
+        for (int index = 0; index < EpochTable.RETAINED_DELETED_EPOCH_COUNT; index++) {
+            source.appendMarker(source.getEndEpoch() + 1);
+        }
+        storage.appendCommittedBatches(source, 10, BATCH_SIZE);
+        source.advanceStartOffset(source.getCommittedOffset(), () -> {});
         target.skipTo(source.createCommittedSnapshot(), 0, 0);
 
         assertThat(target.getStartOffset()).isEqualTo(100);

@@ -34,7 +34,8 @@ public final class Partitions {
             return null;
         }
         LogPosition end = partition.getEpochHistory().findEpochEnd(epoch);
-        if (end != null) {
+        // A consumer seeks to the result, and would reset its position if that were below the log start.
+        if (end != null && end.offset() >= partition.getLogStartOffset()) {
             return end;
         }
         LogPosition next = partition.getEpochHistory().findNextMarker(epoch);

@@ -44,6 +44,7 @@ public final class Follower {
     private final Ticker.Task subscribeTask;
 
     private @Nullable InboundStream stream;
+    private int subscribedEpoch;
     private long subscribeTimeMs;
     private long electionDeadlineMs;
     private boolean stopped;
@@ -158,10 +159,11 @@ public final class Follower {
     }
 
     void onSnapshot(LogSnapshot snapshot) {
-        if (replica.hasMissedForcedElection() && snapshot.start().offset() < log.getEndOffset()) {
-            // The leader has deleted the point of divergence. As in a reset, the offsets below its log count as
-            // deleted.
-            replica.recordCommonPrefix(snapshot.start().offset());
+        if (replica.hasMissedForcedElection()
+                && subscribedEpoch != LogPosition.NO_EPOCH
+                && subscribedEpoch < snapshot.getFirstEpoch()) {
+            // The leader's history is too short for a comparison, so any record may be a discarded one.
+            replica.recordCommonPrefix(replica.findCommonPrefixEnd().orElse(0));
             unsubscribe();
             quarantineRecords(null);
         } else if (snapshot.start().offset() < log.getCommittedOffset()) {
@@ -194,8 +196,13 @@ public final class Follower {
             target = leaderEpochEnd;
         }
         if (replica.hasMissedForcedElection()) {
-            replica.recordCommonPrefix(target == null ? 0 : target.offset());
-            quarantineRecords(findRollbackPosition(target));
+            if (target != null && target.epoch() < leaderEpochEnd.epoch()) {
+                // The logs may diverge before the target. The leader answers this position with its end of that epoch.
+                subscribe(getPreferredKind(), new LogPosition(target.epoch(), leaderEpochEnd.offset() + 1));
+            } else {
+                replica.recordCommonPrefix(target == null ? 0 : target.offset());
+                quarantineRecords(findRollbackPosition(target));
+            }
             return;
         }
         if (target != null && target.offset() >= log.getCommittedOffset()) {
@@ -322,13 +329,18 @@ public final class Follower {
     }
 
     private void subscribe(ConnectionKind kind) {
+        subscribe(kind, log.getEndPosition());
+    }
+
+    private void subscribe(ConnectionKind kind, LogPosition end) {
         if (stopped || quarantining) {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
         if (leader != null && (intake.isInIsr() || intake.canMakeProgress() || intake.needsLogComparison())) {
             intake.clearRefusal();
-            stream = receivers.subscribe(leader, kind, this, replica);
+            subscribedEpoch = end.epoch();
+            stream = receivers.subscribe(leader, kind, this, replica, end);
         } else {
             subscribeLater();
         }

@@ -1,5 +1,6 @@
 package io.runflat.replication.follower;
 
+import io.runflat.common.LogPosition;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.Subscription;
@@ -21,7 +22,8 @@ public final class ReplicationReceivers {
         this.transport = transport;
     }
 
-    InboundStream subscribe(BrokerInfo leader, ConnectionKind kind, Follower follower, ReplicaState replica) {
+    InboundStream subscribe(
+            BrokerInfo leader, ConnectionKind kind, Follower follower, ReplicaState replica, LogPosition end) {
         int shardIndex = replica.getId().getShardIndex(leader.shardCount());
         ReplicationReceiver receiver = receivers.computeIfAbsent(
                 new ReplicationReceiver.Target(leader.internalEndpoint(), leader.epoch(), shardIndex, kind),
@@ -33,7 +35,7 @@ public final class ReplicationReceivers {
                 shard.getBrokerId(),
                 shard.getBrokerEpoch(),
                 replica.getDirectory().getId(),
-                replica.getLog().getEndPosition());
+                end);
         return receiver.subscribe(follower, replica, subscription);
     }
 }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The epoch markers of a log. Owned by one thread; {@link #createCopy} is cheap and may go to another. */
 public final class EpochTable implements EpochHistory {
+    /** A replica that missed a forced election needs the leader's deleted epochs to find the records that were discarded. */
+    public static final int RETAINED_DELETED_EPOCH_COUNT = 64;
+
     private final EndOffsetSource log;
 
     /** Each epoch with its start offset, ascending. Immutable: a change replaces the list. */
@@ -81,8 +84,9 @@ public final class EpochTable implements EpochHistory {
         replaceMarkers(markers.subList(0, countLeadingMarkers(marker -> marker.epoch() <= epoch)));
     }
 
+    /** Keeps the last {@link #RETAINED_DELETED_EPOCH_COUNT} of them. */
     public void removeEpochsEndingBelow(long offset) {
-        int count = countLeadingMarkers(marker -> marker.offset() < offset);
+        int count = countLeadingMarkers(marker -> marker.offset() < offset) - RETAINED_DELETED_EPOCH_COUNT;
         if (count > 1) {
             replaceMarkers(markers.subList(count - 1, markers.size()));
         }

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 record HistorySnapshot(LogPosition start, HistoryImage history) implements LogSnapshot {
     @Override
+    public int getFirstEpoch() {
+        return (history.markers().isEmpty() ? start : history.markers().getFirst()).epoch();
+    }
+
+    @Override
     public int getPieceCount() {
         return history.getPieceCount();
     }

@@ -31,12 +31,15 @@ final class EpochTableTest {
     }
 
     @Test
-    void keepsEpochsThatEndAtTheStartOffset() {
+    void keepsEpochsThatEndAtTheStartOffsetAndTheLatestDeletedOnes() {
+        for (int index = 0; index < EpochTable.RETAINED_DELETED_EPOCH_COUNT - 1; index++) {
+            table.appendMarker(9 + index, 25);
+        }
         EpochTable copy = table.createCopy();
-        table.removeEpochsEndingBelow(10);
+        table.removeEpochsEndingBelow(25);
         assertThat(table.findEpochEnd(2)).isEqualTo(new LogPosition(2, 10));
 
-        table.removeEpochsEndingBelow(11);
+        table.removeEpochsEndingBelow(26);
         assertThat(table.findEpochEnd(4)).isNull();
         assertThat(table.findEpochOfOffset(11)).isEqualTo(6);
         assertThat(copy.findEpochOfOffset(0)).isEqualTo(2);
