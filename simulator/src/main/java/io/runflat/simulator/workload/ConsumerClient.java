@@ -113,7 +113,7 @@ public final class ConsumerClient extends SimulatedClient {
             Map<Integer, FetchPartition> previous = sessionEpoch == INITIAL_EPOCH ? Map.of() : positions;
             positions = new TreeMap<>();
             for (ConsumerPartition partition : fetchable) {
-                FetchPartition position = partition.startFetch(isFinishing() ? 1 << 20 : partitionMaxBytes);
+                FetchPartition position = partition.startFetch(brokerId, isFinishing() ? 1 << 20 : partitionMaxBytes);
                 positions.put(position.partition(), position);
             }
             FetchRequestData request = createRequest(previous);

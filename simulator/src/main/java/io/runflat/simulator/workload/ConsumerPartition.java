@@ -6,11 +6,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.replication.Partition;
 import io.runflat.simulator.check.CommittedLog;
 import io.runflat.simulator.check.WaitChecker;
 import io.runflat.simulator.client.KafkaClient;
 import io.runflat.simulator.client.TopicMetadata;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -37,6 +40,7 @@ final class ConsumerPartition {
     private int preferredReplicaId = KafkaClient.NO_BROKER;
     private long committedOffsetAtFetch;
     private long startOffsetAtFetch;
+    private long minHighWatermark;
     private long lastHighWatermark = -1;
     private long retryTimeMs;
     private boolean outOfRange;
@@ -87,10 +91,11 @@ final class ConsumerPartition {
         return preferredReplicaId == KafkaClient.NO_BROKER ? brokerId : preferredReplicaId;
     }
 
-    FetchPartition startFetch(int maxBytes) {
+    FetchPartition startFetch(int brokerId, int maxBytes) {
         inFlight = true;
         committedOffsetAtFetch = getLog().getEndOffset();
         startOffsetAtFetch = getLog().getAcknowledgedStartOffset();
+        minHighWatermark = findMinHighWatermark(brokerId);
         finalFetch = consumer.isFinishing();
         return new FetchPartition()
                 .setPartition(index)
@@ -136,6 +141,18 @@ final class ConsumerPartition {
         }
     }
 
+    /** Above the returned records, a leader that has not learned of its successor reports its own high watermark. */
+    private long findMinHighWatermark(int brokerId) {
+        Partition replica = consumer.cluster.getBroker(brokerId).findPartition(partitionId);
+        PartitionInfo committed = consumer.cluster.getCommittedImage().findPartition(partitionId);
+        // The topic may have been deleted since its last election.
+        int latestEpoch = committed != null ? committed.leaderEpoch() : getLog().getLastEpoch();
+        boolean isReplacedLeader = replica != null
+                && replica.isMarkerCommitted()
+                && replica.getInfo().leaderEpoch() < latestEpoch;
+        return isReplacedLeader ? Objects.requireNonNull(replica).getHighWatermark() : committedOffsetAtFetch;
+    }
+
     /**
      * A leader that reports the end of the log has every earlier commit. A follower learns the high watermark late, and a
      * response with the records of other partitions may repeat it for an idle one.
@@ -144,10 +161,10 @@ final class ConsumerPartition {
         long highWatermark = result.highWatermark();
         checkPromise(
                 highWatermark < 0
-                        || highWatermark > offset
+                        || (highWatermark > offset && highWatermark >= minHighWatermark)
                         || highWatermark >= committedOffsetAtFetch
                         || consumer.hasRack()
-                        || (mayRepeat && highWatermark == lastHighWatermark),
+                        || (mayRepeat && highWatermark == offset && highWatermark == lastHighWatermark),
                 "P2: %s got high watermark %d after offset %d was committed",
                 this,
                 highWatermark,
