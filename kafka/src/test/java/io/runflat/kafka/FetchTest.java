@@ -427,6 +427,36 @@ class FetchTest {
     }
 
     @Test
+    void unconfirmedIdlePartitionDoesNotDelayRecordsOfOtherPartitions() {
+        FetchRequestData request =
+                createFetch(topic, createPosition(0, 0), createPosition(1, 0)).setMaxWaitMs(10);
+        partition.followersAnswer = false;
+        client.sendRequest(request, 11);
+        assertThat(client.hasResponseWithin(200)).isFalse();
+
+        addBatches(1, 10);
+        assertThat(client.hasResponseWithin(1)).isTrue();
+        assertThat(receiveResults()).map(PartitionData::highWatermark).containsExactly(-1L, 1L);
+
+        client.sendRequest(request, 11);
+        assertThat(client.hasResponseWithin(15)).isTrue();
+        List<PartitionData> results = receiveResults();
+        assertThat(results).map(TestRequests::listOffsets).containsExactly(List.of(), List.of(0L));
+        assertThat(results).map(PartitionData::highWatermark).containsExactly(-1L, 1L);
+    }
+
+    @Test
+    void offsetAboveTheLogEndIsConfirmedDespiteRecordsOfOtherPartitions() {
+        addBatches(1, 10);
+        partition.followersAnswer = false;
+        client.sendRequest(createFetch(topic, createPosition(0, 5), createPosition(1, 0)), 11);
+        assertThat(client.hasResponseWithin(200)).isFalse();
+
+        partition.followersAnswer = true;
+        assertThat(getError(receiveResults().getFirst())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
     void advancesOverGapsThatPrecedeASlowDiskRead() {
         addGaps(3);
         partition.commitBatches();

@@ -75,7 +75,8 @@ final class FetchSession {
                         shard,
                         workers.createShardFlow(shard.getIndex()),
                         workers.createBackgroundFlow(shard.getIndex()),
-                        parkedOperation))
+                        parkedOperation,
+                        this::resumeVerification))
                 .toList();
     }
 

@@ -25,6 +25,9 @@ final class ResultVerifier {
     /** After this long, a response goes out with an unknown high watermark for its unconfirmed partitions. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Replaces that timeout while only idle partitions delay the records of others. It covers a round trip to the followers. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final long MIN_RETRY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -38,6 +41,9 @@ final class ResultVerifier {
     private final Runnable onVerified;
     private boolean isLastRound;
     private boolean hasUnconfirmedResult;
+
+    /** Whether an unconfirmed result has records, or a fetch offset above the log end. */
+    private boolean hasUnconfirmedActiveResult;
 
     ResultVerifier(
             FetchSession session,
@@ -65,9 +71,20 @@ final class ResultVerifier {
 
     /** Called on the loop of {@code shardIndex}. */
     void startRound(int shardIndex) {
-        isLastRound = session.isClosed() || clock.getMonotonicNanos() - startNanos >= TIMEOUT_NANOS;
+        long timeoutNanos = areRecordsDelayedByIdlePartitions() ? IDLE_TIMEOUT_NANOS : TIMEOUT_NANOS;
+        isLastRound = session.isClosed() || clock.getMonotonicNanos() - startNanos >= timeoutNanos;
         hasUnconfirmedResult = false;
+        hasUnconfirmedActiveResult = false;
         verifySlice(shardIndex, readers.size(), 0);
+    }
+
+    /** Refers to the previous round. A ready shard may have records for the next request. */
+    private boolean areRecordsDelayedByIdlePartitions() {
+        return hasUnconfirmedResult && !hasUnconfirmedActiveResult && (hasRecords || isAnyShardReady());
+    }
+
+    private boolean isAnyShardReady() {
+        return readers.stream().anyMatch(ShardReader::isReady);
     }
 
     /** Runs on the loop of {@code shardIndex}, which is the first of the round's {@code remainingCount} shards. */
@@ -134,7 +151,7 @@ final class ResultVerifier {
     private void confirmFollowerLogEnd(FetchSessionPartition partition, Partition follower) {
         if (follower.isFollowerCurrentAt(arrivalNanos)) {
             partition.setOffsets(follower.getHighWatermark(), follower.getLogStartOffset());
-        } else if (isLastRound || readers.stream().anyMatch(ShardReader::isReady)) {
+        } else if (isLastRound || isAnyShardReady()) {
             partition.markUnverified();
         } else {
             hasUnconfirmedResult = true;
@@ -152,6 +169,8 @@ final class ResultVerifier {
             partition.markUnverified();
         } else {
             hasUnconfirmedResult = true;
+            hasUnconfirmedActiveResult |=
+                    partition.hasRecords() || partition.getReadOffset() > leader.getLogEndOffset();
         }
     }
 }

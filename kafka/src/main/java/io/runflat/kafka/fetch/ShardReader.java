@@ -28,6 +28,7 @@ final class ShardReader {
     private final Executor flow;
     private final Executor backgroundFlow;
     private final AtomicReference<@Nullable FetchOperation> parkedOperation;
+    private final Runnable onReady;
     private final Set<Subscription> attachedSubscriptions = new LinkedHashSet<>();
     private final ArrayDeque<Subscription> readyQueue = new ArrayDeque<>();
     private final Runnable resumeTask = this::resumeOperation;
@@ -52,11 +53,13 @@ final class ShardReader {
             Shard shard,
             Executor flow,
             Executor backgroundFlow,
-            AtomicReference<@Nullable FetchOperation> parkedOperation) {
+            AtomicReference<@Nullable FetchOperation> parkedOperation,
+            Runnable onReady) {
         this.shard = shard;
         this.flow = flow;
         this.backgroundFlow = backgroundFlow;
         this.parkedOperation = parkedOperation;
+        this.onReady = onReady;
     }
 
     /** Thread-safe. */
@@ -193,6 +196,7 @@ final class ShardReader {
                 if (parkedOperation.get() != null) {
                     flow.execute(resumeTask);
                 }
+                onReady.run();
             }
         }
 
