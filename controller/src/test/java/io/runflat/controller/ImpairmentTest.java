@@ -162,6 +162,27 @@ class ImpairmentTest {
     }
 
     @Test
+    void demotesLeaderWhoseLargeMessagesDoNotReachTheController() {
+        startCluster(3);
+        blockLargeMessagesToControllers(1);
+        cluster.waitUntil(() -> cluster.getPartition(partitionId).leader() != 1, 6_000);
+        assertImpairmentsStay(60_000);
+        assertThat(getImpairments()).isEqualTo(Map.of(1, UNREACHABLE_PEERS));
+
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(() -> getImpairments().isEmpty(), 6_000);
+    }
+
+    @Test
+    void demotesNobodyIfLargeMessagesOfMostBrokersDoNotReachTheController() {
+        startCluster(3);
+        blockLargeMessagesToControllers(1);
+        blockLargeMessagesToControllers(2);
+        assertImpairmentsStay(30_000);
+        assertThat(Set.of(1, 2, 3)).noneMatch(cluster::isFenced);
+    }
+
+    @Test
     void demotesLeaderThatItsFollowersCannotConnectTo() {
         startCluster(3);
         for (int followerId = 2; followerId <= 3; followerId++) {
@@ -291,6 +312,12 @@ class ImpairmentTest {
                             @Override
                             public void onClosed(CloseCause cause) {}
                         });
+    }
+
+    private void blockLargeMessagesToControllers(int brokerId) {
+        TestCluster.VOTERS
+                .values()
+                .forEach(voter -> cluster.network.blockLargeMessages(getEndpoint(brokerId), voter, 8_500));
     }
 
     private void slowDown(int brokerId, int delayMs, double lossProbability) {

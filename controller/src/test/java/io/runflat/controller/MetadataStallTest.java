@@ -64,6 +64,18 @@ class MetadataStallTest {
         assertThat(brokerIds).noneMatch(cluster::isFenced);
     }
 
+    @Test
+    void nobodyIsFencedIfMostBrokersReceiveNoMetadata() {
+        List<Integer> brokerIds = List.of(2, 3);
+        brokerIds.forEach(this::blockLargeMessages);
+        cluster.crashBroker(1);
+
+        cluster.scheduler.runForMs(30_000);
+        assertThat(cluster.getBroker(3).lifecycle.getImage().version())
+                .isLessThan(cluster.getBroker(4).lifecycle.getImage().version());
+        assertThat(brokerIds).noneMatch(cluster::isFenced);
+    }
+
     private void blockLargeMessages(int brokerId) {
         TestCluster.VOTERS
                 .values()

@@ -9,6 +9,6 @@ public enum Impairment {
     SLOW_NETWORK,
     /** Its threads are paused or wait for a CPU much longer than those of the other brokers. */
     SLOW_PROCESS,
-    /** It reaches the controller, but cannot exchange messages with some peers that do too. */
+    /** Its heartbeats arrive, but it cannot exchange messages with some live peers, or send large ones to the controller. */
     UNREACHABLE_PEERS
 }

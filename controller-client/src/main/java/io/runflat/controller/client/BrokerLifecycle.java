@@ -63,6 +63,7 @@ public final class BrokerLifecycle {
     private final ImagePublisher publisher;
     private final GracefulShutdown shutdown;
     private final PeerMonitor peerMonitor;
+    private final ControllerProber controllerProber;
     private Phase phase = Phase.LOADING_METADATA;
     private List<DirectoryHealth> reportedHealths = List.of();
     private long startupMs;
@@ -104,6 +105,7 @@ public final class BrokerLifecycle {
                 this::failBroker);
         this.publisher = new ImagePublisher(loop, metadata, directories, this::handleAppliedImage);
         this.peerMonitor = new PeerMonitor(identity.brokerId(), loop, transport, clusterClock, publisher);
+        this.controllerProber = new ControllerProber(client.getLocator(), loop, transport);
         this.shutdown = new GracefulShutdown(identity.brokerId(), loop);
     }
 
@@ -226,6 +228,7 @@ public final class BrokerLifecycle {
         phase = Phase.CLOSED;
         registrar.close();
         peerMonitor.close();
+        controllerProber.close();
         client.close();
         shutdown.finishShutdown();
     }
@@ -242,7 +245,7 @@ public final class BrokerLifecycle {
                             publisher.getAppliedImage().version(),
                             shutdown.isStarted(),
                             directories.getStatuses(),
-                            peerMonitor.createReport());
+                            peerMonitor.createReport().addControllerProbeAge(controllerProber.getReportedAgeMs()));
             return new Heartbeat(
                     verifier.getFormationId(),
                     getKnownVersion(),
@@ -318,6 +321,7 @@ public final class BrokerLifecycle {
             }
             if (phase == Phase.FOLLOWING_METADATA) {
                 peerMonitor.handleTick();
+                controllerProber.handleTick();
                 registrar.repeatIncompleteRegistration();
             }
             shutdown.handleTick(client.getActiveControllerId() != MetadataLog.NO_LEADER);

@@ -80,6 +80,10 @@ public final class ControllerClient implements ControllerChannel {
         return locator.getActiveControllerId();
     }
 
+    ControllerLocator getLocator() {
+        return locator;
+    }
+
     @Override
     public <R> void send(ControllerRequest<R> request, long timeoutMs, EventLoop callbackLoop, Consumer<R> callback) {
         startCall(request, null, timeoutMs, callbackLoop, callback);

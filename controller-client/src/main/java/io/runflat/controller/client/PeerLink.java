@@ -23,7 +23,7 @@ final class PeerLink implements ControllerLink.Listener {
     private static final long FIRST_RESPONSE_TIMEOUT_MS = 3_000;
 
     /** Fills a jumbo frame, so a link with an MTU mismatch drops it, and fits into TCP's initial window. */
-    private static final byte[] PADDING = new byte[9_000];
+    static final byte[] PADDING = new byte[9_000];
 
     /** Half of the controller's confirmation time, so that it knows all broken links of a broker when it selects one. */
     private static final long PADDING_INTERVAL_MS = 300;

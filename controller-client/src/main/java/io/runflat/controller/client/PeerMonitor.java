@@ -128,7 +128,8 @@ public final class PeerMonitor {
                         .max()
                         .orElse(0),
                 links.values().stream().map(PeerLink::createReport).toList(),
-                stalledPartitions.isEmpty() ? null : stalledPartitions);
+                stalledPartitions.isEmpty() ? null : stalledPartitions,
+                null);
     }
 
     /** Thread-safe. */

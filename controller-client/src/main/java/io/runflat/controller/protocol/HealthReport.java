@@ -10,14 +10,21 @@ import org.jspecify.annotations.Nullable;
  * @param schedulingDelay how late its event loops ran, apart from the time that they spent on their own work
  * @param loopUsagePercent the CPU time of its busiest event loop
  * @param stalledPartitions partitions that it leads and that cannot commit, or null if there is none
+ * @param controllerProbeAgeMs how long the active controller has answered heartbeats but no padded probe, or null if
+ *     that is less than 1 s
  */
 public record HealthReport(
         Delay schedulingDelay,
         int loopUsagePercent,
         List<Peer> peers,
-        @Nullable List<PartitionId> stalledPartitions) {
+        @Nullable List<PartitionId> stalledPartitions,
+        @Nullable Long controllerProbeAgeMs) {
     public HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
-        this(schedulingDelay, loopUsagePercent, peers, null);
+        this(schedulingDelay, loopUsagePercent, peers, null, null);
+    }
+
+    public HealthReport addControllerProbeAge(@Nullable Long ageMs) {
+        return new HealthReport(schedulingDelay, loopUsagePercent, peers, stalledPartitions, ageMs);
     }
 
     /**

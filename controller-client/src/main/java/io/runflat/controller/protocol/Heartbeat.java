@@ -14,17 +14,29 @@ import org.jspecify.annotations.Nullable;
  * @param broker present once the sender is a registered broker
  * @param sendTimeNanos on the sender's monotonic clock
  * @param history present if the sender is a broker, registered or not, from protocol version 3
+ * @param padding ignored by the controller. It tests whether the link carries packets of the size that requests have.
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
 public record Heartbeat(
         long formationId,
         long knownVersion,
         @Nullable BrokerStatus broker,
         long sendTimeNanos,
-        @Nullable BrokerHistory history) {
+        @Nullable BrokerHistory history,
+        byte @Nullable [] padding) {
     public static final MessageCodec<Heartbeat> CODEC = MessageCodec.create(Heartbeat.class);
 
     public Heartbeat(long formationId, long knownVersion, @Nullable BrokerStatus broker, long sendTimeNanos) {
         this(formationId, knownVersion, broker, sendTimeNanos, null);
+    }
+
+    public Heartbeat(
+            long formationId,
+            long knownVersion,
+            @Nullable BrokerStatus broker,
+            long sendTimeNanos,
+            @Nullable BrokerHistory history) {
+        this(formationId, knownVersion, broker, sendTimeNanos, history, null);
     }
 
     /** @param stamps the latest metadata that the process has received, and that each directory had at its start */

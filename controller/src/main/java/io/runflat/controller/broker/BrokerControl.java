@@ -212,7 +212,7 @@ public final class BrokerControl {
     }
 
     /**
-     * Returns the metadata version that a quarter of the unfenced brokers have applied. If fewer have applied a change,
+     * Returns the metadata version that half of the unfenced brokers have applied. If fewer have applied a change,
      * the cause is the network or this controller.
      */
     private long computeExpectedVersion() {
@@ -221,7 +221,7 @@ public final class BrokerControl {
                 .mapToLong(broker -> getSession(broker.id()).getAppliedVersion())
                 .sorted()
                 .toArray();
-        return versions.length == 0 ? 0 : versions[versions.length * 3 / 4];
+        return versions.length == 0 ? 0 : versions[versions.length / 2];
     }
 
     private void expireSession(int brokerId, String reason) {

@@ -10,13 +10,24 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
-/** Which of the brokers that reach the controller reach each other. A link is broken if either end says so. */
+/**
+ * Which of the brokers whose heartbeats arrive reach each other, and the controller with large messages. A link is broken if either end says so.
+ */
 final class Connectivity {
+    /** Covers the replacement of a half-open connection. By then, every broker with the same fault reports a probe age. */
+    private static final long CONTROLLER_PROBE_TIMEOUT_MS = 3_000;
+
+    private final Map<Integer, Long> controllerProbeAgesMs = new HashMap<>();
+    private final int brokerCount;
     private final Map<Integer, Set<Integer>> unreachablePeers = new HashMap<>();
     private final Set<Integer> connectedBrokers = new HashSet<>();
 
     Connectivity(SortedMap<Integer, HealthReport> reports) {
+        brokerCount = reports.size();
         reports.forEach((brokerId, report) -> {
+            if (report.controllerProbeAgeMs() != null) {
+                controllerProbeAgesMs.put(brokerId, report.controllerProbeAgeMs());
+            }
             for (HealthReport.Peer peer : report.peers()) {
                 if (peer.unreachable() && reports.containsKey(peer.brokerId())) {
                     unreachablePeers
@@ -37,6 +48,15 @@ final class Connectivity {
                 }
             }
         });
+    }
+
+    /**
+     * Returns whether the broker's large messages do not reach this controller, while those of half of the brokers do. If
+     * fewer do, the cause is the network or this controller.
+     */
+    boolean hasLostController(int brokerId) {
+        return controllerProbeAgesMs.getOrDefault(brokerId, 0L) >= CONTROLLER_PROBE_TIMEOUT_MS
+                && 2 * controllerProbeAgesMs.size() <= brokerCount;
     }
 
     /**

@@ -91,7 +91,7 @@ final class ImpairmentControl {
 
     private void updateHistory(BrokerInfo broker, ClusterHealth health, Connectivity connectivity) {
         ImpairmentHistory history = getHistory(broker);
-        boolean hasLostPeers = !findLostPeers(broker, connectivity).isEmpty();
+        boolean hasLostPeers = countLostPeers(broker, connectivity) > 0;
         Impairment impairment = broker.impairment();
         boolean isRecovering = impairment != null && !hasLostPeers && health.findOutlier(broker.id()) == null;
         history.advanceTime(elapsedMs, isRecovering, hasLostPeers);
@@ -104,19 +104,20 @@ final class ImpairmentControl {
     private void demoteUnreachableBroker(List<BrokerInfo> brokers, Connectivity connectivity) {
         brokers.stream()
                 .filter(broker -> !isUnreachable(broker.id()))
-                .max(Comparator.<BrokerInfo>comparingInt(
-                                broker -> findLostPeers(broker, connectivity).size())
+                .max(Comparator.<BrokerInfo>comparingInt(broker -> countLostPeers(broker, connectivity))
                         .thenComparing(broker -> broker.impairment() != null)
                         .thenComparingInt(BrokerInfo::id))
                 .filter(broker -> getHistory(broker).getLostPeersMs() >= UNREACHABLE_CONFIRMATION_MS)
                 .ifPresent(broker -> {
                     SortedSet<Integer> lostPeers = findLostPeers(broker, connectivity);
-                    if (!lostPeers.isEmpty()) {
+                    if (countLostPeers(broker, connectivity) > 0) {
                         CodeProbes.recordHit("controller.unreachable_broker_demoted");
                         demoteBroker(
                                 broker.id(),
                                 Impairment.UNREACHABLE_PEERS,
-                                "it cannot exchange messages with brokers " + lostPeers);
+                                lostPeers.isEmpty()
+                                        ? "its large messages do not reach the active controller"
+                                        : "it cannot exchange messages with brokers " + lostPeers);
                     }
                 });
     }
@@ -166,6 +167,11 @@ final class ImpairmentControl {
         BrokerInfo broker = state.getBroker(brokerId);
         getHistory(broker).recordDemotion(broker.impairment());
         writer.writeImpairment(broker, impairment);
+    }
+
+    /** The controller counts as a peer, because a leader cannot change an ISR without it. */
+    private int countLostPeers(BrokerInfo broker, Connectivity connectivity) {
+        return findLostPeers(broker, connectivity).size() + (connectivity.hasLostController(broker.id()) ? 1 : 0);
     }
 
     /** Broken links to a peer that is already demoted as unreachable do not count against this broker. */
