@@ -50,8 +50,8 @@ import io.runflat.metadata.MetadataState;
 import io.runflat.transport.Transport;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -220,7 +220,8 @@ final class ActiveController {
                         brokers::hasStartingBroker,
                         () -> serveGrowthRequest(request, knownVersion, topics::createPartitions, responder),
                         responder);
-            case DeleteTopicsRequest request -> serveAdminRequest(request, knownVersion, this::deleteTopics, responder);
+            case DeleteTopicsRequest request ->
+                serveAwaitedRequest(request, knownVersion, this::deleteTopics, responder);
             case AlterTopicConfigsRequest request ->
                 serveGrowthRequest(request, knownVersion, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->
@@ -237,12 +238,7 @@ final class ActiveController {
             case AlterReassignmentsRequest request ->
                 serveGrowthRequest(request, knownVersion, reassignments::alterReassignments, responder);
             case ElectLeadersRequest request ->
-                serveAdminRequest(
-                        request,
-                        knownVersion,
-                        this::electLeaders,
-                        responder,
-                        () -> preferredElections.haveHandoversEnded(request));
+                serveAwaitedRequest(request, knownVersion, this::electLeaders, responder);
         }
         if (writer.isBatchLarge()) {
             writer.flushBatch();
@@ -258,16 +254,25 @@ final class ActiveController {
 
     private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
             Q request, long knownVersion, Function<Q, R> handler, Responder responder) {
-        serveAdminRequest(request, knownVersion, handler, responder, () -> true);
+        serveAwaitedRequest(
+                request,
+                knownVersion,
+                _ -> {
+                    R response = handler.apply(request);
+                    return () -> response;
+                },
+                responder);
     }
 
     /**
      * A request whose sender knew neither a later change of its resources nor a later fencing may be one that its client has
      * abandoned. A sender whose client still waits sends it again. The response waits for the brokers, because the client's
      * next request may go to any of them.
+     *
+     * @param handler applies the request. The supplier that it returns gives null until the result is known
      */
-    private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
-            Q request, long knownVersion, Function<Q, R> handler, Responder responder, BooleanSupplier condition) {
+    private <R, Q extends ControllerRequest<R>> void serveAwaitedRequest(
+            Q request, long knownVersion, Function<Q, Supplier<@Nullable R>> handler, Responder responder) {
         adminQueue.submitRequest(
                 () -> {
                     if (responses.isFullForAdminRequests()) {
@@ -280,11 +285,20 @@ final class ActiveController {
                         return;
                     }
                     long recordCount = writer.getRecordCount();
-                    byte[] body = ControllerServices.getResponseCodec(request).encode(handler.apply(request));
+                    Supplier<@Nullable R> result = handler.apply(request);
                     if (writer.getWrittenVersion() > writer.getAppendedVersion()) {
                         access.recordChanges(writer.getWrittenVersion());
                     }
-                    responses.sendAfterBrokersApply(responder, body, writer.getRecordCount() > recordCount, condition);
+                    responses.sendAfterBrokersApply(
+                            responder,
+                            () -> {
+                                R response = result.get();
+                                return response == null
+                                        ? null
+                                        : ControllerServices.getResponseCodec(request)
+                                                .encode(response);
+                            },
+                            writer.getRecordCount() > recordCount);
                     if (writer.isBatchLarge()) {
                         writer.flushBatch();
                     }
@@ -309,16 +323,17 @@ final class ActiveController {
         return response;
     }
 
-    private Outcome.Response deleteTopics(DeleteTopicsRequest request) {
-        Outcome.Response response = topics.deleteTopics(request);
+    private Supplier<Outcome.@Nullable Response> deleteTopics(DeleteTopicsRequest request) {
+        Supplier<Outcome.@Nullable Response> response = topics.deleteTopics(request);
         brokers.requireWrittenVersionForUnfencing();
         return response;
     }
 
-    private ElectLeadersRequest.Response electLeaders(ElectLeadersRequest request) {
-        return new ElectLeadersRequest.Response(request.targets().stream()
+    private Supplier<ElectLeadersRequest.@Nullable Response> electLeaders(ElectLeadersRequest request) {
+        ElectLeadersRequest.Response response = new ElectLeadersRequest.Response(request.targets().stream()
                 .map(target -> electLeader(request, target))
                 .toList());
+        return () -> preferredElections.haveHandoversEnded(request) ? response : null;
     }
 
     private ElectLeadersRequest.Result electLeader(ElectLeadersRequest request, ElectLeadersRequest.Target target) {

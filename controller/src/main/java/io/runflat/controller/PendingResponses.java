@@ -5,8 +5,10 @@ import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.service.Responder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Holds each response, a refusal included, until the state that it was computed from has committed. */
 final class PendingResponses {
@@ -22,18 +24,17 @@ final class PendingResponses {
 
     private static final class Pending {
         private final Responder responder;
-        private final byte[] body;
+        private final Supplier<byte @Nullable []> bodySupplier;
         private final boolean wroteRecords;
-        private final BooleanSupplier condition;
+        private byte @Nullable [] body;
         private Stage stage;
         private long version;
         private long ageMs;
 
-        Pending(Responder responder, byte[] body, boolean wroteRecords, BooleanSupplier condition, Stage stage) {
+        Pending(Responder responder, Supplier<byte @Nullable []> bodySupplier, boolean wroteRecords, Stage stage) {
             this.responder = responder;
-            this.body = body;
+            this.bodySupplier = bodySupplier;
             this.wroteRecords = wroteRecords;
-            this.condition = condition;
             this.stage = stage;
         }
     }
@@ -58,12 +59,12 @@ final class PendingResponses {
     }
 
     void sendAfterCommit(Responder responder, byte[] body, boolean wroteRecords) {
-        addResponse(new Pending(responder, body, wroteRecords, () -> true, Stage.AWAIT_COMMIT));
+        addResponse(new Pending(responder, () -> body, wroteRecords, Stage.AWAIT_COMMIT));
     }
 
-    /** Waits for {@code condition}, and then until every unfenced broker has applied the metadata of that moment. */
-    void sendAfterBrokersApply(Responder responder, byte[] body, boolean wroteRecords, BooleanSupplier condition) {
-        addResponse(new Pending(responder, body, wroteRecords, condition, Stage.AWAIT_CONDITION));
+    /** Polls {@code bodySupplier} until it returns a body, and then waits until every unfenced broker has applied the metadata of that moment. */
+    void sendAfterBrokersApply(Responder responder, Supplier<byte @Nullable []> bodySupplier, boolean wroteRecords) {
+        addResponse(new Pending(responder, bodySupplier, wroteRecords, Stage.AWAIT_CONDITION));
     }
 
     private void addResponse(Pending pending) {
@@ -103,7 +104,10 @@ final class PendingResponses {
 
     /** Returns whether the response was sent. */
     private boolean advanceResponse(Pending pending, LongSupplier appliedVersion) {
-        if (pending.stage == Stage.AWAIT_CONDITION && pending.condition.getAsBoolean()) {
+        if (pending.body == null) {
+            pending.body = pending.bodySupplier.get();
+        }
+        if (pending.stage == Stage.AWAIT_CONDITION && pending.body != null) {
             pending.stage = Stage.AWAIT_DECISION_COMMIT;
             pending.version = writer.getWrittenVersion();
         }
@@ -121,7 +125,7 @@ final class PendingResponses {
         }
         boolean ready = pending.stage == Stage.AWAIT_COMMIT && writer.getCommittedVersion() >= pending.version;
         if (ready) {
-            pending.responder.sendResponse(pending.body);
+            pending.responder.sendResponse(Objects.requireNonNull(pending.body));
         }
         return ready;
     }

@@ -3,6 +3,7 @@ package io.runflat.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
+import io.runflat.common.TopicId;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
@@ -31,6 +32,30 @@ class TopicRecreationTest {
         long startTimeMs = cluster.scheduler.getNowMs();
         assertThat(createSuccessor().isSuccess()).isTrue();
         assertThat(cluster.scheduler.getNowMs() - startTimeMs).isGreaterThan(1_000);
+    }
+
+    @Test
+    void acknowledgesNoDeletionWhileAnIsolatedIsrMayServeTheTopic() {
+        TopicId otherId = cluster.createPartition("other", 3).topicId();
+        cluster.getBroker(1).process.pause();
+        cluster.getBroker(2).process.pause();
+
+        List<Outcome> outcomes = cluster.send(
+                        new DeleteTopicsRequest(List.of(deletion.topicIds().getFirst(), otherId)))
+                .outcomes();
+        assertThat(outcomes).map(Outcome::error).containsExactly(ControllerError.TIMED_OUT, ControllerError.NONE);
+        assertThat(outcomes.getFirst().message()).contains("Brokers [1, 2] are unreachable");
+        assertThat(cluster.getImage().topics()).isEmpty();
+    }
+
+    @Test
+    void acknowledgesTheDeletionAfterTheReadLeaseOfAnIsolatedLeader() {
+        cluster.getBroker(1).process.pause();
+        cluster.waitUntil(() -> cluster.isFenced(1), 3_000);
+        long startTimeMs = cluster.scheduler.getNowMs();
+
+        assertThat(cluster.send(deletion).outcomes()).containsExactly(Outcome.SUCCESS);
+        assertThat(cluster.scheduler.getNowMs() - startTimeMs).isBetween(1_000L, 2_000L);
     }
 
     @Test
@@ -75,7 +100,7 @@ class TopicRecreationTest {
         cluster.network.resetConnections(controller, 1);
         cluster.waitUntil(() -> cluster.isFenced(1) && cluster.isFenced(2), 50);
 
-        assertThat(cluster.send(deletion).outcomes()).allMatch(Outcome::isSuccess);
+        assertDeletionIsUnconfirmed();
         assertCreationIsRefused();
     }
 
@@ -102,7 +127,11 @@ class TopicRecreationTest {
     private void deleteWithIsolatedIsr() {
         cluster.getBroker(1).process.pause();
         cluster.getBroker(2).process.pause();
-        assertThat(cluster.send(deletion).outcomes()).allMatch(Outcome::isSuccess);
+        assertDeletionIsUnconfirmed();
+    }
+
+    private void assertDeletionIsUnconfirmed() {
+        assertThat(cluster.send(deletion).outcomes()).map(Outcome::error).containsExactly(ControllerError.TIMED_OUT);
     }
 
     private void assertCreationIsRefused() {

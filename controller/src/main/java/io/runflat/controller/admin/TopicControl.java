@@ -26,9 +26,14 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -191,12 +196,24 @@ public final class TopicControl {
         });
     }
 
-    public Outcome.Response deleteTopics(DeleteTopicsRequest request) {
-        return RefusalException.collectOutcomes(request.topicIds(), this::deleteTopic);
+    /** The result is null until no broker can serve a deleted topic, or an ISR that may serve it is unreachable. */
+    public Supplier<Outcome.@Nullable Response> deleteTopics(DeleteTopicsRequest request) {
+        List<TopicId> topicIds = request.topicIds();
+        Map<TopicId, String> deletedNames = new HashMap<>();
+        List<Outcome> outcomes = RefusalException.collectOutcomes(topicIds, id -> deletedNames.put(id, deleteTopic(id)))
+                .outcomes();
+        return () -> deletedNames.values().stream().anyMatch(tombstones::isReleaseExpected)
+                ? null
+                : new Outcome.Response(IntStream.range(0, topicIds.size())
+                        .mapToObj(index -> outcomes.get(index).isSuccess()
+                                ? tombstones.getDeletionOutcome(
+                                        Objects.requireNonNull(deletedNames.get(topicIds.get(index))))
+                                : outcomes.get(index))
+                        .toList());
     }
 
-    /** Clients track leader epochs by topic name and ignore lower ones, so a successor must start above this topic. */
-    private void deleteTopic(TopicId topicId) {
+    /** Returns the name. Clients track leader epochs by topic name and ignore lower ones, so a successor must start above this topic. */
+    private String deleteTopic(TopicId topicId) {
         TopicState topic = EpochChecks.requireTopic(state, topicId);
         TopicValidation.checkNotInternal(topic, "delete");
         int initialLeaderEpoch = state.getInitialLeaderEpoch();
@@ -207,5 +224,6 @@ public final class TopicControl {
         writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(initialLeaderEpoch));
         writer.writeRecord(new MetadataRecord.TopicRemoval(topicId));
         tombstones.addTombstone(topic);
+        return topic.getName();
     }
 }

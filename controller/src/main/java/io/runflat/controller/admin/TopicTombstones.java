@@ -4,6 +4,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.controller.broker.BrokerControl;
 import io.runflat.controller.log.MetadataWriter;
 import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves the name of a deleted topic while a broker may still serve that topic, so that no client takes its records
- * for those of a successor.
+ * for those of a successor. The response to the deletion waits for the same condition.
  *
  * <p>A leader needs no controller while its whole ISR follows it. So a deletion is in effect only once one member of each
  * ISR has applied it, has restarted or was unregistered, and the leader's evidence of that member has expired.
@@ -77,14 +78,25 @@ public final class TopicTombstones {
         Tombstone tombstone = tombstones.get(name);
         if (tombstone != null) {
             CodeProbes.recordHit("controller.topic_name_reserved");
-            List<Integer> isr = findUnreachableIsr(tombstone);
-            throw new RefusalException(
-                    ControllerError.BROKER_NOT_AVAILABLE,
-                    isr == null
-                            ? "The brokers have not applied the deletion of topic " + name + " yet; try again"
-                            : "Brokers " + isr + " are unreachable and may still serve the deleted topic " + name
-                                    + "; reconnect, restart or unregister one of them, or use another name");
+            throw new RefusalException(ControllerError.BROKER_NOT_AVAILABLE, describeReservation(tombstone));
         }
+    }
+
+    /** The deletion is stored either way, but it succeeds only once no broker can serve the topic. */
+    Outcome getDeletionOutcome(String name) {
+        Tombstone tombstone = tombstones.get(name);
+        return tombstone == null
+                ? Outcome.SUCCESS
+                : new Outcome(ControllerError.TIMED_OUT, describeReservation(tombstone));
+    }
+
+    private String describeReservation(Tombstone tombstone) {
+        String name = tombstone.record.name();
+        List<Integer> isr = findUnreachableIsr(tombstone);
+        return isr == null
+                ? "The brokers have not applied the deletion of topic " + name + " yet; try again"
+                : "Brokers " + isr + " are unreachable and may still serve the deleted topic " + name
+                        + "; its name is reserved until one of them is reconnected, restarted or unregistered";
     }
 
     /** Releases, without a grace period, each name whose deletion every broker has applied. */

@@ -92,8 +92,21 @@ public final class AdminClient extends SimulatedClient {
             sendRequest(new DeleteTopicsRequest(List.of(topic.id())), response -> {
                 if (isSuccess(response)) {
                     deletedTopicIds.add(topic.id());
+                    cluster.getBrokers().forEach(broker -> checkTopicIsNotServed(broker, topic));
                 }
             });
+        }
+    }
+
+    private static void checkTopicIsNotServed(SimulatedBroker broker, TopicInfo topic) {
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            Partition partition = broker.findPartition(new PartitionId(topic.id(), index));
+            checkPromise(
+                    partition == null || !partition.isLeadershipConfirmed(),
+                    "P2: %s serves partition %d of topic %s after the acknowledgment of its deletion",
+                    broker,
+                    index,
+                    topic.name());
         }
     }
 
