@@ -16,6 +16,9 @@ typedef Log { Range range[RANGE_COUNT] }
 Log logs[BROKER_COUNT];
 bool member[BROKER_COUNT];
 bool mayPurge[BROKER_COUNT];
+/* Whether the controller would recognize a disk of broker 1 from before its first range was clean. */
+bool witnessed;
+bool rolledBack;
 bool rewritten;
 bool tombstonePurged;
 byte faultCount;
@@ -33,7 +36,12 @@ byte mapLast[BROKER_COUNT];
 #ifdef NO_ALL_REPLICAS
 #define HAS_EXPIRED(b) IS_CLEAN(b)
 #else
-#define HAS_EXPIRED(b) ((!member[0] || IS_CLEAN(0)) && (!member[1] || IS_CLEAN(1)) && (!member[2] || IS_CLEAN(2)))
+#if defined(UNDETECTED_ROLLBACK) && !defined(NO_CLEAN_WITNESS)
+#define REPORTS_EXPIRY(b) (!member[b] || (IS_CLEAN(b) && (b != 1 || witnessed)))
+#else
+#define REPORTS_EXPIRY(b) (!member[b] || IS_CLEAN(b))
+#endif
+#define HAS_EXPIRED(b) (REPORTS_EXPIRY(0) && REPORTS_EXPIRY(1) && REPORTS_EXPIRY(2))
 #endif
 
 #ifdef NO_STALE_COPY_CHECK
@@ -108,7 +116,13 @@ proctype broker(byte b; byte p; byte q) {
       :: CAN_FAIL(b) -> loadOldDisk(0)
       :: CAN_FAIL(b) -> loadOldDisk(1)
       :: CAN_FAIL(b) -> loadOldDisk(2)
+#ifdef UNDETECTED_ROLLBACK
+      :: b == 1 && IS_CLEAN(b) -> witnessed = true
+      /* It does not count as a fault, since nothing marks the restored range as stale. */
+      :: b == 1 && !witnessed && !rolledBack -> loadOldDisk(2); faultCount--; rolledBack = true
+#endif
       fi;
+      witnessed = witnessed && IS_CLEAN(1);
       checkLog(0); checkLog(1); checkLog(2)
     }
   od

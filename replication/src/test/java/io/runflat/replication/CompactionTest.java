@@ -11,13 +11,13 @@ import io.runflat.storage.CompactionState;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
+import io.runflat.testkit.file.DiskSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
     private static final int KEY_COUNT = 10;
@@ -245,42 +245,48 @@ class CompactionTest {
         assertThat(readRecords(third)).isEqualTo(readRecords(first));
     }
 
+    /** Only the second broker has a lease for a purge, so no leader could mark the restored range as stale. */
     @Test
-    void restoredReplicaServesNoValueWhoseTombstoneAFollowerHasRemoved() {
-        purgeOnlyOnSecond();
-        assertRestoredReplicaServesNoOldValue();
-    }
+    void tombstoneStaysWhileAnUnrecognizedRollbackCanRestoreTheValue() {
+        keepValueOnlyOnThird();
+        DiskSnapshot oldDisk = third.fileSystem.takeSnapshot();
+        compactThirdWithoutWitness();
+        first.renewsLease = false;
+        cluster.scheduler.runForMs(60_000);
 
-    @Test
-    @ExpectedToFail(
-            value = "A restarted leader has forgotten the purge offset of a follower",
-            withExceptions = AssertionError.class)
-    void restoredReplicaServesNoDeletedValueAfterARestartOfTheLeader() {
-        purgeOnlyOnSecond();
+        third.crash();
+        third.fileSystem.restoreSnapshot(oldDisk);
+        third.renewsLease = false;
         first.crash();
         first.start();
-        cluster.electLeader(1, List.of(1, 2), 1, 2);
-        assertRestoredReplicaServesNoOldValue();
-    }
-
-    private void purgeOnlyOnSecond() {
-        keepValueOnlyOnThird();
-        // The absence from the replicas stands for a pass that the rollback undoes.
-        third.crash();
-        first.renewsLease = false;
-        cluster.replicas = List.of(1, 2);
-        cluster.commitIsr(1, 2);
-        cluster.scheduler.runForMs(60_000);
-        assertThat(readRecords(second)).doesNotContain(DELETION);
-    }
-
-    private void assertRestoredReplicaServesNoOldValue() {
-        cluster.replicas = List.of(1, 2, 3);
         third.start();
-        cluster.publishImage();
+        cluster.electLeader(1, List.of(1, 2, 3));
         cluster.waitForCatchUp(3);
-        cluster.scheduler.runForMs(1_000);
 
+        assertThat(readRecords(third)).contains(OLD_VALUE);
+        List.of(first, second, third)
+                .forEach(broker -> assertThat(readRecords(broker)).contains(DELETION));
+    }
+
+    @Test
+    void tombstoneIsRemovedOnceTheWitnessCoversThePass() {
+        keepValueOnlyOnThird();
+        compactThirdWithoutWitness();
+        cluster.scheduler.runForMs(60_000);
+        assertThat(readRecords(first)).contains(DELETION);
+
+        third.witnessSequence = third.directory.getDurableSequence();
+        cluster.publishImage();
+        cluster.scheduler.runForMs(35_000);
+        List.of(first, second, third)
+                .forEach(broker -> assertThat(readRecords(broker)).doesNotContain(DELETION));
+    }
+
+    private void compactThirdWithoutWitness() {
+        third.witnessSequence = third.directory.getDurableSequence();
+        cluster.publishImage();
+        third.renewsLease = true;
+        cluster.scheduler.runForMs(5_000);
         assertThat(readRecords(third)).doesNotContain(OLD_VALUE);
     }
 

@@ -54,6 +54,9 @@ final class TestBroker {
     /** Whether heartbeats renew the lease, which retention and compaction need. */
     boolean renewsLease;
 
+    /** The default stands for a controller that has recorded every write. */
+    long witnessSequence = Long.MAX_VALUE - 1;
+
     Impairment impairment;
     /** Applies from the next start. */
     long maxCatchUpBytes = ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES;
@@ -172,7 +175,7 @@ final class TestBroker {
 
     BrokerInfo createInfo() {
         List<BrokerInfo.Directory> directories =
-                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, 0, reportedDamage));
+                List.of(new BrokerInfo.Directory(directory.getId(), reportedHealth, witnessSequence, reportedDamage));
         return new BrokerInfo(id, epoch, null, Map.of(), endpoint, 1, directories, fenced, false, impairment);
     }
 

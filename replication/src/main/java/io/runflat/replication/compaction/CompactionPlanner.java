@@ -2,6 +2,7 @@ package io.runflat.replication.compaction;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
@@ -63,13 +64,31 @@ final class CompactionPlanner {
         List<HeldRange> section = findFirstSection();
         long nowMs = replica.getShard().getTimeMs();
         history.recordCleanOffset(
-                section.isEmpty() ? log.getStartOffset() : findCleanOffset(section), nowMs, policy.deleteRetentionMs());
-        this.expiredOffset = history.findExpiredOffset(nowMs, policy.deleteRetentionMs());
+                section.isEmpty() ? log.getStartOffset() : findCleanOffset(section),
+                log.getRanges().hasUndurableReplacement()
+                        ? CleanOffsetHistory.NOT_DURABLE
+                        : replica.getDirectory().getDurableSequence(),
+                nowMs,
+                policy.deleteRetentionMs());
+        this.expiredOffset =
+                history.updateExpiredOffset(findWitnessSequence(replica), nowMs, policy.deleteRetentionMs());
+    }
+
+    private static long findWitnessSequence(ReplicaState replica) {
+        BrokerInfo broker = replica.getShard().findBroker(replica.getShard().getBrokerId());
+        return broker == null
+                ? 0
+                : broker.directories().stream()
+                        .filter(directory ->
+                                directory.id().equals(replica.getDirectory().getId()))
+                        .mapToLong(BrokerInfo.Directory::witnessSequence)
+                        .findAny()
+                        .orElse(0);
     }
 
     /**
      * Returns the offset below which this replica needs no tombstone: it has had no superseded record there for {@code
-     * delete.retention.ms}.
+     * delete.retention.ms}, and the controller would recognize a disk that has one.
      */
     long findExpiredOffset() {
         return expiredOffset;

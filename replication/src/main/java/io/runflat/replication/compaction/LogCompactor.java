@@ -29,15 +29,12 @@ final class LogCompactor {
     private TopicConfig config;
 
     /** The lowest expired offset that the replicas have reported. */
-    private long agreedOffset;
-
-    /** The part of {@link #agreedOffset} that every peer has been told, so that any leader marks an older copy as stale. */
     private long purgeOffset;
 
     /** The highest expired offset of a peer. */
     private long requestedOffset;
 
-    /** These offsets hold only under {@link #config} and in this epoch, since another may have other replicas or, after a forced election, other records. */
+    /** Both offsets hold only under {@link #config} and in this epoch, since another may have other replicas or, after a forced election, other records. */
     private int partitionEpoch;
 
     private long nextQueryMs;
@@ -56,15 +53,7 @@ final class LogCompactor {
     long answerRequest(ExpiryRequest request) {
         updateEpoch();
         requestedOffset = Math.max(requestedOffset, request.expiredOffset());
-        long expiredOffset = new CompactionPlanner(replica, clock, history).findExpiredOffset();
-        long peerPurgeOffset = Math.min(request.agreedOffset(), expiredOffset);
-        if (peerPurgeOffset > replica.getLog().getRanges().getPurgeOffset()) {
-            if (request.partitionEpoch() != partitionEpoch) {
-                return 0;
-            }
-            replica.getLog().getRanges().setPeerPurgeOffset(peerPurgeOffset);
-        }
-        return expiredOffset;
+        return new CompactionPlanner(replica, clock, history).findExpiredOffset();
     }
 
     /** Returns the pass that is due, or null. Also queries the peers if tombstones wait for them. */
@@ -99,7 +88,6 @@ final class LogCompactor {
                 || !config.equals(replica.getTopic().config())) {
             config = replica.getTopic().config();
             partitionEpoch = replica.getInfo().partitionEpoch();
-            agreedOffset = 0;
             purgeOffset = 0;
             requestedOffset = 0;
             queryBackoffMs = MIN_BACKOFF_MS;
@@ -125,8 +113,8 @@ final class LogCompactor {
         int queryEpoch = partitionEpoch;
         TopicConfig queryConfig = config;
         List<Long> offsets = new ArrayList<>();
-        ExpiryRequest request = new ExpiryRequest(replica.getId(), expiredOffset, agreedOffset, partitionEpoch);
         for (BrokerInfo peer : peers) {
+            ExpiryRequest request = new ExpiryRequest(replica.getId(), expiredOffset);
             var _ = new ExpiryQuery(transport, shard.getLoop(), peer, request, offset -> {
                 offsets.add(offset);
                 if (offsets.size() == peers.size()) {
@@ -142,7 +130,6 @@ final class LogCompactor {
     private void completeQuery(long offset) {
         queryBackoffMs = offset > purgeOffset ? MIN_BACKOFF_MS : Math.min(2 * queryBackoffMs, MAX_BACKOFF_MS);
         nextQueryMs = shard.getTimeMs() + queryBackoffMs;
-        purgeOffset = Math.min(agreedOffset, offset);
-        agreedOffset = offset;
+        purgeOffset = offset;
     }
 }
