@@ -104,11 +104,6 @@ public final class CommittedLog {
         return highestStartOffset;
     }
 
-    /** Returns whether some replica has deleted the record at {@code offset}. */
-    boolean isDeleted(long offset) {
-        return offset < highestStartOffset;
-    }
-
     void raiseEndOffset(long offset) {
         endOffset = Math.max(endOffset, offset);
     }

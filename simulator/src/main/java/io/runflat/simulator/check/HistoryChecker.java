@@ -28,7 +28,6 @@ import org.apache.kafka.common.protocol.Errors;
 /** Checks each acknowledgment and each read against all earlier ones and against the contents of the disks. */
 public final class HistoryChecker {
     private static final int MIN_DURABLE_COPIES = 2;
-    private static final int REMEMBERED_BATCH_COUNT = 5;
 
     /** The bytes before this index hold the position, which the leader assigns. */
     private static final int CONTENT_INDEX = 16;
@@ -130,18 +129,7 @@ public final class HistoryChecker {
 
     /** Called for a sequence error that makes a producer renumber or fail its batches. */
     public void checkSequenceErrorIsJustified(ProducedBatch batch, Errors error) {
-        // A leader recognizes a retry that is older than the remembered batches only by its stored original.
-        boolean isOriginalDeleted = countLaterAttempts(batch) >= REMEMBERED_BATCH_COUNT
-                && batch.commits.stream()
-                        .anyMatch(commit -> getLog(commit.partitionId()).isDeleted(commit.offset()));
-        checkPromise(
-                batch.stream.maySkipSequences() || isOriginalDeleted, "P3: %s is in sequence but got %s", batch, error);
-    }
-
-    private long countLaterAttempts(ProducedBatch batch) {
-        return batches.subList(batch.id + 1, batches.size()).stream()
-                .filter(later -> later.stream.equals(batch.stream) && later.attemptCount > 0)
-                .count();
+        checkPromise(batch.stream.maySkipSequences(), "P3: %s is in sequence but got %s", batch, error);
     }
 
     /** Checks the records of a Fetch response for {@code offset}, and returns the next offset to fetch. */

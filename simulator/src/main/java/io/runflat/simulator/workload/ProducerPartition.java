@@ -56,7 +56,6 @@ final class ProducerPartition {
     private int consecutiveRaceCount;
     private long retryTimeMs;
     private boolean lastResponseSucceeded;
-    private boolean hasAcknowledgedBatch;
     private boolean draining;
     private boolean renumberingRequired;
 
@@ -163,10 +162,6 @@ final class ProducerPartition {
                     result.currentLeader().leaderId(),
                     result.currentLeader().leaderEpoch());
         }
-        if (!hasAcknowledgedBatch && (error == Errors.UNKNOWN_TOPIC_ID || error == Errors.UNKNOWN_TOPIC_OR_PARTITION)) {
-            // The client has learned of a new topic before its leader has.
-            batch.permitOvertaking();
-        }
         boolean oldest = batch.equals(unacknowledged.getFirst());
         if (policy == ClientPolicy.FRANZ_GO && !oldest) {
             // franz-go ignores every result behind a failed batch, and sends those batches again.
@@ -220,7 +215,6 @@ final class ProducerPartition {
 
     private void acknowledgeBatch(ProducedBatch batch) {
         consecutiveRaceCount = 0;
-        hasAcknowledgedBatch = true;
         waitChecker.recordSuccess();
         // Idempotent librdkafka takes a success as the acknowledgment of all earlier batches.
         while (policy == ClientPolicy.LIBRDKAFKA
