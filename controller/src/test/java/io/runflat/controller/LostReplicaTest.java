@@ -18,6 +18,7 @@ import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Reassignments and replacements converge while brokers or disks never return. */
@@ -84,11 +85,12 @@ class LostReplicaTest extends SubstituteFixture {
     void drainPlansAnotherDestinationForAFencedOne() {
         startCluster(5);
         reassignPartition(1, 2, 4);
-        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3)).isEmpty();
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3, Set.of()))
+                .isEmpty();
 
         cluster.crashBroker(4);
 
-        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3))
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3, Set.of()))
                 .extracting(ReassignmentPlanner.Move::targetReplicas)
                 .containsExactly(List.of(1, 2, 5));
     }

@@ -19,6 +19,7 @@ import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -210,9 +211,11 @@ class SubstitutePolicyTest extends SubstituteFixture {
     void drainLeavesAReplicaToItsPermanentSubstitute() {
         startCluster(5);
         substituteThirdBroker();
-        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3)).hasSize(1);
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3, Set.of()))
+                .hasSize(1);
         runForMs(GRACE_PERIOD_MS + 500);
-        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3)).isEmpty();
+        assertThat(ReassignmentPlanner.planDrain(cluster.getImage(), 6, 3, Set.of()))
+                .isEmpty();
     }
 
     @Test

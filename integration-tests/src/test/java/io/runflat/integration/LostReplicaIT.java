@@ -1,5 +1,7 @@
 package io.runflat.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.gson.JsonObject;
 import io.runflat.local.LocalFiles;
 import io.runflat.local.cluster.ClusterOptions;
@@ -14,7 +16,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +90,88 @@ class LostReplicaIT {
             drain.expectExitCode(0);
         }
         clients.produceValues(TOPIC, List.of("value"), Map.of());
+    }
+
+    @Test
+    void drainWaitsForTheOnlyDestinationInItsRack() throws Exception {
+        ClusterOptions options = TestCluster.createOptions(directory, 5, 1);
+        IntStream.range(0, 3)
+                .forEach(rack -> options.setProperty(
+                        node -> node.isBroker() && node.id() % 3 == rack, "broker.rack", "rack-" + rack));
+        startCluster(options);
+
+        JsonObject result = runWhileFourthBrokerFails(true, "broker", "drain", 1);
+
+        assertReplicaCount(result, 4, 8);
+    }
+
+    @Test
+    void rebalanceContinuesAfterARestartOfTheNewBroker() throws Exception {
+        startCluster(TestCluster.createOptions(directory, 4, 1));
+
+        JsonObject result = runWhileFourthBrokerFails(true, "cluster", "rebalance");
+
+        assertReplicaCount(result, 4, 6);
+    }
+
+    @Test
+    void drainReportsTheDestinationsThatReplacedALostOne() throws Exception {
+        startCluster(TestCluster.createOptions(directory, 5, 1));
+
+        JsonObject result = runWhileFourthBrokerFails(false, "broker", "drain", 1);
+
+        assertReplicaCount(result, 5, 8);
+    }
+
+    /** Broker 4 is killed during its first move, which cannot complete because of its throttle. */
+    private JsonObject runWhileFourthBrokerFails(boolean isRestarted, Object... arguments) throws Exception {
+        createTopic(8, List.of(1, 2, 3), Map.of("follower.replication.throttled.replicas", "*"));
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", cluster.getBootstrapServers()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+            for (int index = 0; index < 96; index++) {
+                producer.send(new ProducerRecord<>(TOPIC, index % 8, null, new byte[512 * 1024]))
+                        .get();
+            }
+        }
+        alterThrottle(new AlterConfigOp(new ConfigEntry(RATE_SETTING, "1000"), AlterConfigOp.OpType.SET));
+        try (var command = new ExternalCommand(
+                directory,
+                ExternalCommand.LAUNCHER,
+                List.of(arguments),
+                "--max-moves-per-broker=1",
+                "--throttle=0",
+                "--json",
+                "--command-config",
+                commands.configFile())) {
+            commands.waitForStatus(
+                    status -> getBroker(status, 4).get("replicaCount").getAsInt() > 0);
+            cluster.killNode(4);
+            if (isRestarted) {
+                commands.waitForStatus(status ->
+                        getBroker(status, 4).get("state").getAsString().equals("fenced"));
+                cluster.startNodes(List.of(4));
+                alterThrottle(new AlterConfigOp(new ConfigEntry(RATE_SETTING, null), AlterConfigOp.OpType.DELETE));
+            }
+            return OperatorCommands.parseJson(command.expectExitCode(0).readOutput());
+        }
+    }
+
+    /** Checks the cluster and the command's {@code result} for a broker that had no replica. */
+    private void assertReplicaCount(JsonObject result, int brokerId, int expectedCount) throws Exception {
+        assertThat(getBroker(commands.waitForStatus(_ -> true), brokerId)
+                        .get("replicaCount")
+                        .getAsInt())
+                .isEqualTo(expectedCount);
+        assertThat(result.getAsJsonObject("replicaCountChanges")
+                        .get(Integer.toString(brokerId))
+                        .getAsInt())
+                .isEqualTo(expectedCount);
+    }
+
+    private static JsonObject getBroker(JsonObject status, int brokerId) {
+        return status.getAsJsonArray("brokers").get(brokerId - 1).getAsJsonObject();
     }
 
     @Test

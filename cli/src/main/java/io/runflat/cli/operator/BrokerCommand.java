@@ -11,6 +11,7 @@ import io.runflat.metadata.ClusterImage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -100,9 +101,10 @@ public final class BrokerCommand {
         int brokerId;
 
         @Override
-        List<Move> planMoves(ClusterState state) {
+        List<Move> planMoves(ClusterState state, Set<Integer> expectedBrokerIds) {
             ClusterConnection.requireBroker(state.image(), brokerId);
-            return ReassignmentPlanner.planDrain(state.image(), state.quorum().placementWidth(), brokerId);
+            return ReassignmentPlanner.planDrain(
+                    state.image(), state.quorum().placementWidth(), brokerId, expectedBrokerIds);
         }
 
         @Override

@@ -2,8 +2,10 @@ package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
+import io.runflat.controller.placement.ReplicaPlacer;
 import io.runflat.local.CommandException;
 import io.runflat.local.Units;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import java.io.IOException;
@@ -12,8 +14,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -75,7 +80,7 @@ abstract class MoveCommand extends OperatorCommand {
             List<PlannedMove> moves) {}
 
     /** @throws IllegalArgumentException with a message for the user if no plan exists */
-    abstract List<Move> planMoves(ClusterState state);
+    abstract List<Move> planMoves(ClusterState state, Set<Integer> expectedBrokerIds);
 
     /** Runs once a plan is known to exist, except in a dry run. */
     abstract void prepareCluster(ClusterConnection cluster);
@@ -90,12 +95,24 @@ abstract class MoveCommand extends OperatorCommand {
                     spec.commandLine(), "--max-moves-per-broker is " + maxMovesPerBroker + "; expected at least 1");
         }
         try (ClusterConnection cluster = connection.openConnection()) {
-            List<Move> moves = readPlan(cluster);
+            Set<Integer> expectedBrokerIds = cluster.readState().image().brokers().values().stream()
+                    .filter(ReplicaPlacer::isAvailable)
+                    .map(BrokerInfo::id)
+                    .collect(Collectors.toSet());
+            Function<ClusterState, List<Move>> planner = state -> planMoves(state, expectedBrokerIds);
+            List<Move> moves = readPlan(cluster, planner);
             boolean isComplete = moves.isEmpty();
             if (!isDryRun) {
                 prepareCluster(cluster);
-                moves = readPlan(cluster);
-                isComplete = executeMoves(cluster, moves);
+                MoveExecutor executor = new MoveExecutor(
+                        cluster,
+                        readPlan(cluster, planner),
+                        planner,
+                        maxMovesPerBroker,
+                        this::isUnfinished,
+                        this::printProgress);
+                isComplete = executeMoves(cluster, executor);
+                moves = executor.listEffectiveMoves(cluster.readState().image());
             }
             isComplete &= NamedPartition.listPartitions(cluster.readState().image()).stream()
                     .noneMatch(this::isUnfinished);
@@ -105,21 +122,19 @@ abstract class MoveCommand extends OperatorCommand {
         }
     }
 
-    private List<Move> readPlan(ClusterConnection cluster) {
+    private static List<Move> readPlan(ClusterConnection cluster, Function<ClusterState, List<Move>> planner) {
         try {
-            return planMoves(cluster.readState());
+            return planner.apply(cluster.readState());
         } catch (IllegalArgumentException e) {
             throw new CommandException(String.valueOf(e.getMessage()), e);
         }
     }
 
     /** The rate stays set after an interruption, because the moves that have started continue. */
-    private boolean executeMoves(ClusterConnection cluster, List<Move> moves) throws InterruptedException {
+    private boolean executeMoves(ClusterConnection cluster, MoveExecutor executor) throws InterruptedException {
         BrokerSetting rate = BrokerSetting.REASSIGNMENT_THROTTLED_RATE;
         cluster.alterBrokerSetting(
                 BrokerOverrides.CLUSTER_DEFAULT, rate, bytesPerSecond == 0 ? null : Long.toString(bytesPerSecond));
-        MoveExecutor executor = new MoveExecutor(
-                cluster, moves, this::planMoves, maxMovesPerBroker, this::isUnfinished, this::printProgress);
         boolean isComplete =
                 executor.executeMoves(timeout.map(Duration::toNanos).orElse(Long.MAX_VALUE));
         if (NamedPartition.listPartitions(cluster.readState().image()).stream()

@@ -35,7 +35,8 @@ final class MoveExecutor {
             ControllerError.TIMED_OUT, ControllerError.THROTTLING_QUOTA_EXCEEDED, ControllerError.UNKNOWN_TOPIC_ID);
 
     private final ClusterConnection cluster;
-    private final List<Move> pendingMoves;
+    private final List<Move> pendingMoves = new ArrayList<>();
+    private final Map<PartitionId, Move> firstPlannedMoves = new HashMap<>();
     private final Function<ClusterState, List<Move>> planner;
     private final int maxMovesPerBroker;
     private final Predicate<NamedPartition> isUnfinished;
@@ -50,11 +51,11 @@ final class MoveExecutor {
             Predicate<NamedPartition> isUnfinished,
             Consumer<String> progress) {
         this.cluster = cluster;
-        this.pendingMoves = new ArrayList<>(moves);
         this.planner = planner;
         this.maxMovesPerBroker = maxMovesPerBroker;
         this.isUnfinished = isUnfinished;
         this.progress = progress;
+        setPendingMoves(moves);
     }
 
     /** Returns false if moves remain after {@code timeoutNanos}. */
@@ -97,6 +98,24 @@ final class MoveExecutor {
         }
     }
 
+    /** Returns the net change of each partition that any plan included, as completed, started or still pending. */
+    List<Move> listEffectiveMoves(ClusterImage image) {
+        Map<PartitionId, List<Integer>> pendingTargets =
+                pendingMoves.stream().collect(Collectors.toMap(Move::partitionId, Move::targetReplicas));
+        List<Move> moves = new ArrayList<>();
+        firstPlannedMoves.forEach((partitionId, move) -> {
+            PartitionInfo partition = image.findPartition(partitionId);
+            if (partition != null) {
+                List<Integer> targets =
+                        pendingTargets.getOrDefault(partitionId, ReassignmentPlanner.getFinalReplicas(partition));
+                if (!targets.equals(move.replicas())) {
+                    moves.add(new Move(partitionId, move.topic(), move.replicas(), targets));
+                }
+            }
+        });
+        return moves;
+    }
+
     /** Returns the unfinished partitions without a pending move. A reassignment or a substitute finishes them. */
     private List<NamedPartition> listAwaitedPartitions(List<NamedPartition> partitions) {
         Set<PartitionId> pendingIds =
@@ -117,14 +136,18 @@ final class MoveExecutor {
 
     private void replacePlan(ClusterState state) {
         try {
-            List<Move> moves = planner.apply(state);
-            pendingMoves.clear();
-            pendingMoves.addAll(moves);
+            setPendingMoves(planner.apply(state));
             planningError = "";
         } catch (IllegalArgumentException e) {
             // The previous plan stays, since the missing destination may be restarting.
             planningError = ". " + e.getMessage();
         }
+    }
+
+    private void setPendingMoves(List<Move> moves) {
+        pendingMoves.clear();
+        pendingMoves.addAll(moves);
+        moves.forEach(move -> firstPlannedMoves.putIfAbsent(move.partitionId(), move));
     }
 
     private static List<Integer> listDestinations(PartitionInfo partition) {
@@ -155,6 +178,9 @@ final class MoveExecutor {
         List<Move> selected = new ArrayList<>();
         for (int index = 0; index < pendingMoves.size() && selected.size() < MAX_MOVES_PER_REQUEST; index++) {
             Move move = pendingMoves.get(index);
+            if (hasFencedBroker(image, move.getAddedReplicas())) {
+                continue;
+            }
             PartitionInfo partition = Objects.requireNonNull(image.findPartition(move.partitionId()));
             List<Integer> participants = listParticipants(partition, move.getAddedReplicas());
             // A move that replaces a reassignment must not wait for it: its destination may be the drained broker.
@@ -205,7 +231,7 @@ final class MoveExecutor {
         }
     }
 
-    private static String describeObstacle(ClusterImage image, List<NamedPartition> partitions) {
+    private String describeObstacle(ClusterImage image, List<NamedPartition> partitions) {
         for (NamedPartition partition : partitions) {
             String name = partition.topic() + "-" + partition.id().index();
             if (partition.isOffline()) {
@@ -220,6 +246,11 @@ final class MoveExecutor {
                 }
             }
         }
-        return "";
+        return pendingMoves.stream()
+                .flatMap(move -> move.getAddedReplicas().stream())
+                .filter(brokerId -> hasFencedBroker(image, List.of(brokerId)))
+                .findFirst()
+                .map(brokerId -> "; destination broker " + brokerId + " is fenced: start it, or drain it if it is lost")
+                .orElse("");
     }
 }

@@ -4,6 +4,7 @@ import io.runflat.cli.operator.ClusterConnection.ClusterState;
 import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -12,8 +13,8 @@ import picocli.CommandLine.Command;
                 "Even out the replicas and preferred leaders over the brokers and racks. Safe to interrupt and repeat.")
 final class RebalanceCommand extends MoveCommand {
     @Override
-    List<Move> planMoves(ClusterState state) {
-        return ReassignmentPlanner.planRebalance(state.image(), state.quorum().placementWidth());
+    List<Move> planMoves(ClusterState state, Set<Integer> expectedBrokerIds) {
+        return ReassignmentPlanner.planRebalance(state.image(), state.quorum().placementWidth(), expectedBrokerIds);
     }
 
     @Override

@@ -18,15 +18,16 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the reassignments that drain a broker or balance the replica counts. A plan depends only on the image, and
- * treats a reassignment in progress as complete unless its destination is fenced, so planning again resumes interrupted work. Only brokers that are
- * available and not cordoned receive replicas.
+ * Computes the reassignments that drain a broker or balance the replica counts. A plan treats a reassignment in progress
+ * as complete unless its destination is fenced, so planning again resumes interrupted work. Cordoned brokers receive no
+ * replicas. Unavailable ones do only if they are among the {@code expectedBrokerIds}, which were available when the work
+ * began, so that a restart costs neither the rack spread nor the balance.
  */
 public final class ReassignmentPlanner {
     /** A count within this fraction of the mean is balanced. journal/rebalancing.md has the effect on movement. */
@@ -45,11 +46,13 @@ public final class ReassignmentPlanner {
 
     private static final class Node {
         private final int brokerId;
+        private final boolean available;
         private final ArrayDeque<Move> partitions = new ArrayDeque<>();
         private int leaderCount;
 
-        Node(int brokerId) {
+        Node(int brokerId, boolean available) {
             this.brokerId = brokerId;
+            this.available = available;
         }
 
         int getReplicaCount() {
@@ -71,8 +74,8 @@ public final class ReassignmentPlanner {
     /** One element for every partition. Planning changes {@code targetReplicas} in place. */
     private final List<Move> partitions = new ArrayList<>();
 
-    private ReassignmentPlanner(ClusterImage image, int width, IntPredicate isExcluded) {
-
+    private ReassignmentPlanner(
+            ClusterImage image, int width, Set<Integer> expectedBrokerIds, IntPredicate isExcluded) {
         this.width = width;
         image.brokers().forEach((brokerId, broker) -> racks.put(brokerId, broker.rack()));
         this.ring = new BrokerRing(image.brokers().values().stream()
@@ -81,8 +84,9 @@ public final class ReassignmentPlanner {
                 .toList());
         for (BrokerInfo broker : ring.getBrokers()) {
             ringIndexes.put(broker.id(), ringIndexes.size());
-            if (ReplicaPlacer.isAvailable(broker)) {
-                nodes.put(broker.id(), new Node(broker.id()));
+            boolean isAvailable = ReplicaPlacer.isAvailable(broker);
+            if (isAvailable || expectedBrokerIds.contains(broker.id())) {
+                nodes.put(broker.id(), new Node(broker.id(), isAvailable));
             }
         }
         for (TopicInfo topic : image.topics().values()) {
@@ -122,11 +126,11 @@ public final class ReassignmentPlanner {
      *
      * @throws IllegalArgumentException with a message for the user if a replica has no destination
      */
-    public static List<Move> planDrain(ClusterImage image, int width, int brokerId) {
-        ReassignmentPlanner planner = new ReassignmentPlanner(image, width, id -> id == brokerId);
+    public static List<Move> planDrain(ClusterImage image, int width, int brokerId, Set<Integer> expectedBrokerIds) {
+        ReassignmentPlanner planner = new ReassignmentPlanner(image, width, expectedBrokerIds, id -> id == brokerId);
         planner.replaceReplicas(id -> id == brokerId);
         planner.replaceFencedDestinations(
-                image, partition -> partition.replicas().contains(brokerId));
+                image, (partition, _) -> partition.replicas().contains(brokerId));
         return planner.collectMoves();
     }
 
@@ -135,10 +139,11 @@ public final class ReassignmentPlanner {
      *
      * @throws IllegalArgumentException with a message for the user if a replica has no destination
      */
-    public static List<Move> planRebalance(ClusterImage image, int width) {
-        ReassignmentPlanner planner = new ReassignmentPlanner(image, width, _ -> false);
+    public static List<Move> planRebalance(ClusterImage image, int width, Set<Integer> expectedBrokerIds) {
+        ReassignmentPlanner planner = new ReassignmentPlanner(image, width, expectedBrokerIds, _ -> false);
         planner.replaceReplicas(image.overrides()::isCordoned);
-        planner.replaceFencedDestinations(image, _ -> true);
+        // An expected broker keeps its moves, because the balance would assign it as many others.
+        planner.replaceFencedDestinations(image, (_, destinationId) -> !planner.nodes.containsKey(destinationId));
         planner.partitions.forEach(planner::resolveRackConflicts);
         planner.balanceReplicas(true);
         planner.balanceReplicas(false);
@@ -163,17 +168,18 @@ public final class ReassignmentPlanner {
     }
 
     /** Redirects the moves in progress whose destination is fenced, unless that adds a rack conflict. */
-    private void replaceFencedDestinations(ClusterImage image, Predicate<PartitionInfo> isIncluded) {
+    private void replaceFencedDestinations(ClusterImage image, BiPredicate<PartitionInfo, Integer> isIncluded) {
         for (Move partition : partitions) {
             PartitionInfo info = Objects.requireNonNull(image.findPartition(partition.partitionId()));
             for (int brokerId : info.addingReplicas()) {
-                if (isIncluded.test(info)
+                if (isIncluded.test(info, brokerId)
                         && Objects.requireNonNull(image.brokers().get(brokerId)).fenced()
                         && partition.targetReplicas().contains(brokerId)
                         && !partition.targetReplicas().containsAll(nodes.keySet())) {
                     Node destination = selectDestination(partition, brokerId);
-                    if (countRackConflicts(partition, brokerId, destination.brokerId)
-                            <= countRackConflicts(partition, brokerId, brokerId)) {
+                    if (destination.available
+                            && countRackConflicts(partition, brokerId, destination.brokerId)
+                                    <= countRackConflicts(partition, brokerId, brokerId)) {
                         moveReplica(partition, brokerId, destination);
                     }
                 }
@@ -199,7 +205,9 @@ public final class ReassignmentPlanner {
     private Node selectDestination(Move partition, int sourceId) {
         return nodes.values().stream()
                 .filter(node -> !partition.targetReplicas().contains(node.brokerId))
-                .min(Comparator.<Node>comparingInt(node -> computePenalty(partition, sourceId, node.brokerId))
+                .min(Comparator.<Node>comparingInt(node -> countRackConflicts(partition, sourceId, node.brokerId))
+                        .thenComparing(node -> !node.available)
+                        .thenComparingInt(node -> computePenalty(partition, sourceId, node.brokerId))
                         .thenComparingInt(Node::getReplicaCount))
                 .orElseThrow(() -> new IllegalArgumentException("The replica of " + partition.topic() + "-"
                         + partition.partitionId().index() + " on broker " + sourceId

@@ -17,6 +17,7 @@ import io.runflat.metadata.TopicConfig;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,7 +37,7 @@ class ReassignmentPlannerTest {
         createCluster(oldCount, partitionCount);
         IntStream.range(oldCount, newCount).forEach(this::addBroker);
 
-        List<Move> moves = ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH);
+        List<Move> moves = ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH, Set.of());
         applyMoves(moves);
 
         double meanCount = 3.0 * partitionCount / newCount;
@@ -52,7 +53,7 @@ class ReassignmentPlannerTest {
             assertThat((double) countReplicas(brokerId)).isBetween(0.94 * meanCount, 1.06 * meanCount);
         }
         assertRacksAreDistinct();
-        assertThat(ReassignmentPlanner.planRebalance(state.createImage(2), WIDTH))
+        assertThat(ReassignmentPlanner.planRebalance(state.createImage(2), WIDTH, Set.of()))
                 .isEmpty();
     }
 
@@ -61,7 +62,7 @@ class ReassignmentPlannerTest {
         createCluster(60, 6_000);
         long replicaCount = countReplicas(7);
 
-        List<Move> moves = ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 7);
+        List<Move> moves = ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 7, Set.of());
         applyMoves(moves);
 
         assertThat(moves)
@@ -77,7 +78,7 @@ class ReassignmentPlannerTest {
         createCluster(6, 48);
         state.applyRecord(new MetadataRecord.BrokerConfig(1, Map.of("cordoned.log.dirs", "*")));
 
-        applyMoves(ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0));
+        applyMoves(ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0, Set.of()));
 
         assertThat(countReplicas(0)).isZero();
         assertRacksAreDistinct();
@@ -87,7 +88,7 @@ class ReassignmentPlannerTest {
     void drainIsRefusedWithoutADestination() {
         createCluster(3, 1);
 
-        assertThatThrownBy(() -> ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0))
+        assertThatThrownBy(() -> ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0, Set.of()))
                 .hasMessageContaining("events-0 on broker 0 has no destination");
     }
 
@@ -96,7 +97,7 @@ class ReassignmentPlannerTest {
         createCluster(4, 0);
         putPartition(0, List.of(0, 1, 2, 3), List.of(3, 1, 2));
 
-        assertThat(ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0))
+        assertThat(ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0, Set.of()))
                 .isEmpty();
     }
 
@@ -107,7 +108,7 @@ class ReassignmentPlannerTest {
         putPartition(1, List.of(3, 4, 5), List.of());
         state.applyRecord(new MetadataRecord.BrokerConfig(5, Map.of("cordoned.log.dirs", "*")));
 
-        applyMoves(ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH));
+        applyMoves(ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH, Set.of()));
 
         assertRacksAreDistinct();
         assertThat(countReplicas(5)).isZero();
