@@ -40,6 +40,26 @@ class LostReplicaTest extends SubstituteFixture {
     }
 
     @Test
+    void moveCompletesWithoutALostRetainedReplicaThatReportedDamage() {
+        startCluster(4);
+        reassignPartition(1, 4, 3);
+        cluster.getBroker(3).directory.damagedPartitions = List.of(partitionId);
+        runForMs(1_000);
+        cluster.crashBroker(3);
+        changeIsr(List.of(1, 2, 4), List.of());
+        cluster.getBroker(4).directory.damagedPartitions = List.of(partitionId);
+        runForMs(1_000);
+        assertThat(sendProposal(Action.COMPLETE_REASSIGNMENT, List.of(1, 4), null))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+
+        cluster.getBroker(4).directory.damagedPartitions = List.of();
+        runForMs(1_000);
+        completeReassignment();
+
+        assertThat(getPartition().getAssignedReplicas()).containsExactly(1, 4, 3);
+    }
+
+    @Test
     void replacesADestinationThatWasLostBeforeItsAdmission() {
         startCluster(5);
         cluster.crashBroker(4);

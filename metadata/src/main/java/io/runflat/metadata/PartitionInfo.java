@@ -327,10 +327,14 @@ public record PartitionInfo(
         return memberCount < minInsyncReplicas;
     }
 
-    /** Returns whether a target replica is damaged, so that an undamaged one that is to go may have the last good copy. */
+    /**
+     * Returns whether a target replica is damaged, so that an undamaged one that is to go may have the last good copy. An
+     * absent target that the completion does not need is ignored, since a lost broker never withdraws its last report.
+     */
     public boolean isReassignmentAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
         Predicate<Integer> isDamaged = brokerId -> isDamaged(brokerId, partitionId, findBroker);
-        return targetReplicas.stream().anyMatch(isDamaged)
+        List<Integer> requiredTargets = canCompleteWithAbsentTargets() ? getTargetIsr() : targetReplicas;
+        return requiredTargets.stream().anyMatch(isDamaged)
                 && !getRemovingReplicas().stream().allMatch(isDamaged);
     }
 
