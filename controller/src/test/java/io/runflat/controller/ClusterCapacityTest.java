@@ -15,6 +15,7 @@ import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.CreateTopicsRequest.Topic;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicSetting;
 import io.runflat.testkit.SimulatedProcess;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterCapacityTest {
     private static final int MAX_REPLICA_COUNT = 100;
@@ -97,7 +97,6 @@ class ClusterCapacityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "substitutes-exceed-replica-limit", withExceptions = AssertionError.class)
     void brokerAtItsReplicaLimitGetsNoSubstitute() {
         cluster = new TestCluster(3, new SubstituteConfig(true, 10_000, 100_000), _ -> null, _ -> {});
         startSmallBroker();
@@ -108,6 +107,22 @@ class ClusterCapacityTest {
         cluster.scheduler.runForMs(5_000);
 
         assertThat(cluster.getPartition(partitionId).substitutes()).isEmpty();
+    }
+
+    @Test
+    void brokerGetsSubstitutesUpToItsReplicaLimit() {
+        cluster = new TestCluster(3, new SubstituteConfig(true, 10_000, 100_000), _ -> null, _ -> {});
+        startSmallBroker();
+        List<PartitionId> partitionIds =
+                List.of(cluster.createPartition("first", 1, 2, 3), cluster.createPartition("second", 1, 2, 3));
+        createTopic("full", MAX_REPLICA_COUNT - 1, 4);
+
+        cluster.crashBroker(3);
+        cluster.scheduler.runForMs(105_000);
+
+        assertThat(partitionIds)
+                .flatExtracting(id -> cluster.getPartition(id).substitutes())
+                .containsExactly(new Substitute(4, 3, Substitute.Role.PERMANENT));
     }
 
     /** Its heap allows {@link #MAX_REPLICA_COUNT} replicas and 256,000 bytes of metadata. */

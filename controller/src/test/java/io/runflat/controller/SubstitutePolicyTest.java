@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When and where the controller assigns substitutes, and when it retires them. */
 class SubstitutePolicyTest extends SubstituteFixture {
@@ -255,7 +254,6 @@ class SubstitutePolicyTest extends SubstituteFixture {
 
     /** Broker 3 sends heartbeats and reports a healthy directory, but its replica never catches up. */
     @Test
-    @ExpectedToFail(value = "overloaded-follower-stays-out-of-sync", withExceptions = AssertionError.class)
     void replicaThatNeverCatchesUpGetsASubstitute() {
         startCluster(4);
         changeIsr(List.of(1, 2), List.of());
@@ -263,6 +261,34 @@ class SubstitutePolicyTest extends SubstituteFixture {
         runForMs(2 * GRACE_PERIOD_MS);
 
         assertThat(getPartition().replicas()).contains(4);
+    }
+
+    @Test
+    void substituteOfALaggingReplicaStaysUntilThatReplicaRejoins() {
+        startCluster(4);
+        changeIsr(List.of(1, 2), List.of());
+        cluster.waitUntil(() -> !getSubstitutes().isEmpty(), 2 * GRACE_PERIOD_MS);
+        int partitionEpoch = getPartition().partitionEpoch();
+
+        runForMs(2 * GRACE_PERIOD_MS);
+        assertThat(getSubstitutes()).containsExactly(new Substitute(4, 3, PERMANENT));
+        assertThat(getPartition().partitionEpoch()).isEqualTo(partitionEpoch);
+
+        changeIsr(List.of(1, 2, 3), List.of());
+        runForMs(1_000);
+        assertThat(getSubstitutes()).isEmpty();
+    }
+
+    @Test
+    void lagsShorterThanTheGracePeriodGetNoSubstitute() {
+        startCluster(4);
+        for (int index = 0; index < 3; index++) {
+            changeIsr(List.of(1, 2), List.of());
+            runForMs(GRACE_PERIOD_MS);
+            assertThat(getSubstitutes()).isEmpty();
+            changeIsr(List.of(1, 2, 3), List.of());
+            runForMs(GRACE_PERIOD_MS / 5);
+        }
     }
 
     private Map<Integer, Long> countSubstitutes(Substitute.Role role) {

@@ -91,8 +91,14 @@ public record TopicConfig(
         return Math.min(Integer.parseInt(getValue(TopicSetting.MIN_INSYNC_REPLICAS)), replicaCount);
     }
 
+    /** Returns whether a list of throttled replicas names the follower or the leader of the partition. */
+    public boolean isReplicaThrottled(int partitionIndex, int followerId, int leaderId) {
+        return containsReplica(TopicSetting.FOLLOWER_THROTTLED_REPLICAS, partitionIndex, followerId)
+                || containsReplica(TopicSetting.LEADER_THROTTLED_REPLICAS, partitionIndex, leaderId);
+    }
+
     /** Returns whether {@code setting}, a list of throttled replicas, names that replica. */
-    public boolean containsReplica(TopicSetting setting, int partitionIndex, int brokerId) {
+    private boolean containsReplica(TopicSetting setting, int partitionIndex, int brokerId) {
         String replicas = getValue(setting);
         return replicas.equals("*") || ("," + replicas + ",").contains("," + partitionIndex + ":" + brokerId + ",");
     }

@@ -31,6 +31,7 @@ final class SubstituteControl {
     private final LeadershipPolicy leadership;
     private final BiConsumer<PartitionId, PartitionChange> changeWriter;
     private final ReplicaOutages outages;
+    private final LaggingReplicas laggingReplicas;
     private boolean mayHaveSubstitutes = true;
     private Set<Integer> replacedBrokerIds = Set.of();
     private int affectedPartitionCount;
@@ -46,6 +47,7 @@ final class SubstituteControl {
         this.leadership = leadership;
         this.changeWriter = changeWriter;
         this.outages = new ReplicaOutages(config, state);
+        this.laggingReplicas = new LaggingReplicas(config, state);
     }
 
     void advanceTime(long elapsedMs) {
@@ -63,6 +65,7 @@ final class SubstituteControl {
 
     private void reconcilePartitions() {
         outages.advanceTime(passAgeMs);
+        laggingReplicas.advanceTime(passAgeMs);
         passAgeMs = 0;
         Map<PartitionId, PartitionInfo> partitions = collectAffectedPartitions();
         affectedPartitionCount = partitions.size();
@@ -70,7 +73,7 @@ final class SubstituteControl {
         SubstitutePolicy policy = new SubstitutePolicy(config, state, outages, leadership, partitions.values());
         partitions.forEach((partitionId, partition) -> {
             PartitionChange change = new PartitionChange(partition);
-            policy.applyPolicy(change);
+            policy.applyPolicy(change, laggingReplicas.findOverdueBrokerIds(partitionId, partition));
             if (change.hasChanges()) {
                 changeWriter.accept(partitionId, change);
             }
@@ -102,10 +105,13 @@ final class SubstituteControl {
                 .collect(Collectors.toSet());
         Map<PartitionId, PartitionInfo> partitions = new LinkedHashMap<>();
         if (state.getClusterVersion() >= ClusterVersion.SLOTS
-                && (mayHaveSubstitutes || !unhealthyBrokerIds.isEmpty())) {
+                && (mayHaveSubstitutes || !unhealthyBrokerIds.isEmpty() || laggingReplicas.hasOverdueReplicas())) {
             state.forEachPartition((partitionId, partition) -> {
                 if (!partition.substitutes().isEmpty()
-                        || !Collections.disjoint(unhealthyBrokerIds, partition.replicas())) {
+                        || !Collections.disjoint(unhealthyBrokerIds, partition.replicas())
+                        || !laggingReplicas
+                                .findOverdueBrokerIds(partitionId, partition)
+                                .isEmpty()) {
                     partitions.put(partitionId, partition);
                 }
             });

@@ -104,9 +104,10 @@ final class SubstitutePolicy {
         return replacedBrokerIds;
     }
 
-    void applyPolicy(PartitionChange change) {
+    /** The replicas on {@code laggingBrokerIds} look healthy, but have been outside the ISR beyond the grace period. */
+    void applyPolicy(PartitionChange change, Set<Integer> laggingBrokerIds) {
         for (int slot : change.getPrevious().getAssignedReplicas()) {
-            updatePermanentSubstitute(change, slot);
+            updatePermanentSubstitute(change, slot, laggingBrokerIds.contains(slot));
             updateTemporarySubstitute(change, slot);
         }
         for (int slot : change.getPrevious().getAssignedReplicas()) {
@@ -174,16 +175,16 @@ final class SubstitutePolicy {
         return getCondition(partition, brokerId) != ReplicaCondition.UNAVAILABLE;
     }
 
-    private void updatePermanentSubstitute(PartitionChange change, int slot) {
+    private void updatePermanentSubstitute(PartitionChange change, int slot, boolean isLagging) {
         PartitionInfo partition = change.getCurrent();
         Substitute permanent = partition.findSlotSubstitute(slot, Role.PERMANENT);
-        if (permanent != null && shouldAbandonReplacement(partition, permanent)) {
+        if (permanent != null && shouldAbandonReplacement(partition, permanent, isLagging)) {
             retireSubstitute(change, permanent);
             partition = change.getCurrent();
         } else if (permanent != null) {
             return;
         }
-        if (isPastGracePeriod(partition, slot)
+        if ((isLagging || isPastGracePeriod(partition, slot))
                 && canAddSubstitute(change, slot)
                 && isWithinReplacementLimit(slot)
                 && addSubstitute(change, slot, Role.PERMANENT)) {
@@ -197,12 +198,12 @@ final class SubstitutePolicy {
     }
 
     /** Continues if the original returns empty, because copying to many substitutes is faster than copying to one broker. */
-    private boolean shouldAbandonReplacement(PartitionInfo partition, Substitute permanent) {
+    private boolean shouldAbandonReplacement(PartitionInfo partition, Substitute permanent, boolean isLagging) {
         int slot = permanent.originalId();
         ReplicaCondition condition = getCondition(partition, permanent.brokerId());
         boolean hasOriginalData = partition.isComplete(slot)
                 && ReplicaCondition.hasDirectory(state.getBroker(slot), partition.getDirectoryId(slot));
-        return (hasOriginalData && hasRecovered(partition, slot) && !isCordoned(slot))
+        return (hasOriginalData && !isLagging && hasRecovered(partition, slot) && !isCordoned(slot))
                 || partition.getRemovingReplicas().contains(slot)
                 || isPastGracePeriod(partition, permanent.brokerId())
                 || condition == ReplicaCondition.FULL

@@ -2,6 +2,7 @@ package io.runflat.controller.placement;
 
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
+import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -33,6 +34,9 @@ public final class SubstitutePlacer {
     private final Map<Assignment, Integer> substituteCounts = new HashMap<>();
     private final Map<Integer, List<BrokerInfo>> neighborsByBroker = new HashMap<>();
 
+    /** By broker ID, with substitutes. Computed on first use, because most passes have no candidate. */
+    private final Map<Integer, Integer> replicaCounts = new HashMap<>();
+
     /** {@code partitions} includes every partition that has a substitute. */
     public SubstitutePlacer(MetadataState state, Collection<PartitionInfo> partitions) {
         this.state = state;
@@ -49,7 +53,8 @@ public final class SubstitutePlacer {
         int selectedId = neighborsByBroker.computeIfAbsent(slot, this::listNeighbors).stream()
                 .filter(broker -> canHostSlot(partition, slot, broker.id())
                         && keepsRackSpread(partition, slot, broker)
-                        && isHealthy.test(broker.id()))
+                        && isHealthy.test(broker.id())
+                        && (partition.replicas().contains(broker.id()) || hasReplicaCapacity(broker.id())))
                 .limit(role == Role.TEMPORARY ? TEMPORARY_SPREAD : Long.MAX_VALUE)
                 .map(BrokerInfo::id)
                 .min(Comparator.comparingInt(id -> substituteCounts.getOrDefault(new Assignment(id, role), 0)
@@ -57,8 +62,22 @@ public final class SubstitutePlacer {
                 .orElse(NO_BROKER);
         if (selectedId != NO_BROKER) {
             countSubstitute(selectedId, role);
+            if (!partition.replicas().contains(selectedId)) {
+                countReplica(selectedId);
+            }
         }
         return selectedId;
+    }
+
+    private boolean hasReplicaCapacity(int brokerId) {
+        if (replicaCounts.isEmpty()) {
+            state.forEachPartition((_, partition) -> partition.replicas().forEach(this::countReplica));
+        }
+        return replicaCounts.getOrDefault(brokerId, 0) < ClusterCapacity.getMaxReplicaCount(state, brokerId);
+    }
+
+    private void countReplica(int brokerId) {
+        replicaCounts.merge(brokerId, 1, Integer::sum);
     }
 
     private void countSubstitute(int brokerId, Role role) {

@@ -23,7 +23,7 @@ import java.util.TreeMap;
  * cluster has accepted. A change that adds nothing always passes. One instance serves one request.
  */
 public final class ClusterCapacity {
-    /** A busy replica takes half of this, which leaves the rest of the heap to clients and to substitutes. */
+    /** A busy replica takes half of this, which leaves the rest of the heap to clients. */
     static final long HEAP_BYTES_PER_REPLICA = 20 * 1024;
 
     /** The encoded metadata has less than 40% of its estimate, so a snapshot always fits into one message. */
@@ -50,7 +50,7 @@ public final class ClusterCapacity {
         this.state = state;
         long limitBytes = Math.min(MAX_METADATA_BYTES, controllerHeapBytes / CONTROLLER_HEAP_DIVISOR);
         for (BrokerInfo broker : state.getBrokers()) {
-            limitBytes = Math.min(limitBytes, getHeapBytes(broker.id()) / BROKER_HEAP_DIVISOR);
+            limitBytes = Math.min(limitBytes, getHeapBytes(state, broker.id()) / BROKER_HEAP_DIVISOR);
         }
         maxMetadataBytes = limitBytes;
         for (TopicState topic : state.getTopics()) {
@@ -96,7 +96,8 @@ public final class ClusterCapacity {
         checkMetadata(estimatePartitions(partitionCount, replicationFactor));
         long freeCount = 0;
         for (BrokerInfo broker : state.getBrokers()) {
-            freeCount += Math.max(0, getMaxReplicaCount(broker.id()) - replicaCounts.getOrDefault(broker.id(), 0));
+            freeCount +=
+                    Math.max(0, getMaxReplicaCount(state, broker.id()) - replicaCounts.getOrDefault(broker.id(), 0));
         }
         long replicaCount = (long) partitionCount * replicationFactor;
         if (replicaCount > freeCount) {
@@ -119,11 +120,12 @@ public final class ClusterCapacity {
         assignments.forEach(replicas -> replicas.forEach(id -> addedCounts.merge(id, 1, Integer::sum)));
         addedCounts.forEach((id, addedCount) -> {
             int currentCount = replicaCounts.getOrDefault(id, 0);
-            if (currentCount + addedCount > getMaxReplicaCount(id)) {
+            if (currentCount + addedCount > getMaxReplicaCount(state, id)) {
                 throw new RefusalException(
                         ControllerError.POLICY_VIOLATION,
                         "Cannot add " + addedCount + " replicas to broker " + id + ": it has " + currentCount
-                                + ", and its heap of " + getHeapBytes(id) + " bytes allows " + getMaxReplicaCount(id));
+                                + ", and its heap of " + getHeapBytes(state, id) + " bytes allows "
+                                + getMaxReplicaCount(state, id));
             }
         });
         reserveMetadata(byteCount);
@@ -144,11 +146,11 @@ public final class ClusterCapacity {
         }
     }
 
-    private long getMaxReplicaCount(int brokerId) {
-        return getHeapBytes(brokerId) / HEAP_BYTES_PER_REPLICA;
+    public static long getMaxReplicaCount(MetadataState state, int brokerId) {
+        return getHeapBytes(state, brokerId) / HEAP_BYTES_PER_REPLICA;
     }
 
-    private long getHeapBytes(int brokerId) {
+    private static long getHeapBytes(MetadataState state, int brokerId) {
         return Objects.requireNonNullElse(state.getRegistration(brokerId).heapBytes(), UNREPORTED_HEAP_BYTES);
     }
 

@@ -5,7 +5,6 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
-import io.runflat.metadata.TopicSetting;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.DataDirectory;
 import io.runflat.storage.LogStore;
@@ -97,10 +96,8 @@ public final class ReplicaState {
 
     /** Returns whether an operator's rates limit this replica's catch-up and backfill. */
     public boolean isThrottled() {
-        int index = getId().index();
         int brokerId = shard.getBrokerId();
-        return topic.config().containsReplica(TopicSetting.FOLLOWER_THROTTLED_REPLICAS, index, brokerId)
-                || topic.config().containsReplica(TopicSetting.LEADER_THROTTLED_REPLICAS, index, info.leader())
+        return topic.config().isReplicaThrottled(getId().index(), brokerId, info.leader())
                 || (info.addingReplicas().contains(brokerId)
                         && shard.getImage().overrides().findValue(brokerId, BrokerSetting.REASSIGNMENT_THROTTLED_RATE)
                                 != null);
