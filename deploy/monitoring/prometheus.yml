@@ -1,4 +1,5 @@
-# A Prometheus configuration for the cluster of the sample properties files.
+# A Prometheus configuration for the cluster of the sample properties files. Their metrics.listener is on loopback, so first
+# set it on each node to an address that only the monitoring system reaches.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
