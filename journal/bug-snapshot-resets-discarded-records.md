@@ -9,6 +9,6 @@ logs. Otherwise it moves its whole log to the quarantine. With [the longer histo
 
 The other truncations, the skip, the adoption of a peer's log start and the deletion of an unused log were read for the same mistake. They already check for a missed election or follow a comparison.
 
-**Test.** `ForcedElectionTest.recordsAreQuarantinedAfterTheLeaderDeletedTheirOffsets`.
+**Tests.** `ForcedElectionTest.recordsAreQuarantinedAfterTheLeaderDeletedTheirOffsets` and, on real processes, `LostReplicaIT.returningReplicaQuarantinesRecordsWhoseOffsetsTheForcedLeaderHasDeleted`.
 
 **Cost.** Without enough history, a replica that only lagged also copies its log to the quarantine.

@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import io.runflat.local.LocalFiles;
 import io.runflat.local.cluster.ClusterOptions;
 import io.runflat.local.cluster.LocalCluster;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,10 +17,13 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -189,6 +193,34 @@ class LostReplicaIT {
         cluster.startNodes(List.of(3));
 
         commands.waitForStatus(status -> countPartitions(status, "underReplicatedPartitions") == 4);
+    }
+
+    @Test
+    void returningReplicaQuarantinesRecordsWhoseOffsetsTheForcedLeaderHasDeleted() throws Exception {
+        startCluster(TestCluster.createOptions(directory, 2, 1));
+        createTopic(1, List.of(1, 2), Map.of("min.insync.replicas", "1"));
+        clients.produceValues(TOPIC, List.of("shared"), Map.of());
+        cluster.stopNode(2);
+        clients.produceValues(TOPIC, List.of("discarded"), Map.of());
+        cluster.stopNode(1);
+        cluster.startNode(2);
+        commands.runCommand(0, "partition", "force-election", "--topic=" + TOPIC, "--yes");
+        clients.produceValues(TOPIC, List.of("first", "second"), Map.of());
+        try (Admin admin = clients.createAdmin()) {
+            admin.deleteRecords(Map.of(new TopicPartition(TOPIC, 0), RecordsToDelete.beforeOffset(3)))
+                    .all()
+                    .get();
+        }
+
+        cluster.startAllNodes();
+        commands.waitUntilHealthy();
+
+        try (var files = Files.walk(cluster.getNode(1).getDataDirectory())) {
+            assertThat(files.filter(path -> path.toString().endsWith("_discarded.log")))
+                    .singleElement(InstanceOfAssertFactories.PATH)
+                    .content(StandardCharsets.ISO_8859_1)
+                    .contains("discarded");
+        }
     }
 
     private static int countPartitions(JsonObject status, String listName) {
