@@ -6,7 +6,7 @@ A model reported a panic of kafka-go 0.4.51 on a compacted topic whose supersede
 
 **Fix.** Fetch omits every gap batch. A result without records has one, so that the client advances.
 
-**Tests.** `FetchTest.sendsAGapBatchOnlyInsteadOfRecords`.
+**Tests.** `FetchGapTest.sendsAGapBatchOnlyBeforeTheHighWatermark`.
 
 **Failed attempt.** Filtering only the ranges that consist of one gap passed the unit test but not the reproduction: the log also delivers gaps within a range.
 

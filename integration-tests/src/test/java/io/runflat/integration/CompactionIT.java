@@ -92,6 +92,45 @@ class CompactionIT {
         assertThat(ExternalCommand.runCommand(directory, command).lines()).isEqualTo(expectedLines);
     }
 
+    /** Each response has one record, and the read of the other partition ends after a gap. */
+    @Test
+    void librdkafkaReadsAcrossGapsThatEndItsResponses() throws Exception {
+        InstalledClients.requireClient(ExternalClient.KCAT);
+        String topic = "alternating";
+        int retainedCount = 40;
+        clients.createTopic(new NewTopic(topic, Map.of(0, List.of(1), 1, List.of(1)))
+                .configs(createTopic(topic).configs()));
+        try (KafkaProducer<String, String> producer = clients.createProducer(Map.of())) {
+            for (int index = 0; index < retainedCount; index++) {
+                for (int partition = 0; partition < 2; partition++) {
+                    producer.send(new ProducerRecord<>(topic, partition, "key-" + index, "v".repeat(2_000)))
+                            .get();
+                    producer.send(new ProducerRecord<>(topic, partition, "updated", "value"))
+                            .get();
+                }
+            }
+        }
+        int expectedCount = 2 * (retainedCount + 1);
+        Waits.waitUntil(
+                JavaClients.TIMEOUT,
+                Duration.ofSeconds(1),
+                () -> readLines(topic).size() == expectedCount);
+
+        List<String> command = List.of(
+                "kcat",
+                "-qeC",
+                "-b",
+                cluster.getBootstrapServers(),
+                "-t",
+                topic,
+                "-Xmessage.max.bytes=3000",
+                "-Xfetch.max.bytes=3000",
+                "-Xmax.partition.fetch.bytes=1048576",
+                "-f",
+                "%o\\n");
+        assertThat(ExternalCommand.runCommand(directory, command).lines()).hasSize(expectedCount);
+    }
+
     @Test
     void refusesARecordWithoutAKey() throws Exception {
         clients.createTopic(createTopic("keyed"));

@@ -9,11 +9,8 @@ import static io.runflat.kafka.TestRequests.listPartitions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.ReadStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -22,7 +19,6 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -411,21 +407,6 @@ class FetchTest {
         assertThat(receiveResults()).containsExactly(expected);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void sendsAGapBatchOnlyInsteadOfRecords(boolean joinsBatches) {
-        addGaps(2);
-        addBatches(0, 10);
-        addGaps(2);
-        addBatches(0, 10);
-        addGaps(2);
-        partition.commitBatches();
-        partition.joinsBatches = joinsBatches;
-
-        assertThat(listBatchEndOffsets(fetchOffset(0))).containsExactly(3L, 6L);
-        assertThat(listBatchEndOffsets(fetchOffset(6))).containsExactly(8L);
-    }
-
     @Test
     void unconfirmedIdlePartitionDoesNotDelayRecordsOfOtherPartitions() {
         FetchRequestData request =
@@ -454,39 +435,6 @@ class FetchTest {
 
         partition.followersAnswer = true;
         assertThat(getError(receiveResults().getFirst())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
-    }
-
-    @Test
-    void advancesOverGapsThatPrecedeASlowDiskRead() {
-        addGaps(3);
-        partition.commitBatches();
-        client.sendRequest(createFetch(topic, createPosition(0, 0)), 18);
-        assertThat(client.hasResponseWithin(10)).isFalse();
-        partition.readStatus = ReadStatus.PENDING;
-        addBatches(0, 10);
-        assertThat(listBatchEndOffsets(receiveResults().getFirst())).containsExactly(3L);
-
-        // A client that repeats its offset does not need the gaps to be read again.
-        assertThat(listBatchEndOffsets(fetchOffset(0))).containsExactly(3L);
-        broker.setLeader(topic, 0, TestBroker.BROKER_ID, TestBroker.LEADER_EPOCH + 1);
-        assertThat(listBatchEndOffsets(fetchOffset(0))).isEmpty();
-    }
-
-    private void addGaps(int gapCount) {
-        for (int count = 0; count < gapCount; count++) {
-            ByteBuf gap = Unpooled.buffer();
-            RecordBatches.writeEmptyBatch(gap, TestBroker.LEADER_EPOCH, partition.getLogEndOffset(), 1);
-            partition.batches.add(gap);
-        }
-    }
-
-    private static List<Long> listBatchEndOffsets(PartitionData result) {
-        List<Long> endOffsets = new ArrayList<>();
-        ((MemoryRecords) result.records()).batches().forEach(batch -> {
-            batch.ensureValid();
-            endOffsets.add(batch.nextOffset());
-        });
-        return endOffsets;
     }
 
     /** Most clients ignore the preferred replica of a result with an error. */

@@ -111,7 +111,8 @@ final class ConnectionFetcher {
         long quota = connection.getSession().getQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, request.getClientId());
         data.setMaxBytes((int) Math.min(data.maxBytes(), quota));
         boolean isThrottled = connection.getSession().muteFirstFetch(request.getClientId());
-        FetchResponseBuilder response = new FetchResponseBuilder(request, brokerId, shards, sessionId, incremental);
+        FetchResponseBuilder response =
+                new FetchResponseBuilder(request, brokerId, shards, sessionId, incremental, cached);
         startOperation(new FetchOperation(data, current, response, connection, responseMemory, isThrottled), data);
     }
 

@@ -26,14 +26,22 @@ final class FetchResponseBuilder {
     private final int brokerId;
     private final Shards shards;
     private final boolean incremental;
+    private final boolean isSessionCached;
     private final FetchResponseData response = new FetchResponseData();
     private final Map<TopicReference, FetchableTopicResponse> topics = new HashMap<>();
 
-    FetchResponseBuilder(InFlightRequest context, int brokerId, Shards shards, int sessionId, boolean incremental) {
+    FetchResponseBuilder(
+            InFlightRequest context,
+            int brokerId,
+            Shards shards,
+            int sessionId,
+            boolean incremental,
+            boolean isSessionCached) {
         this.context = context;
         this.brokerId = brokerId;
         this.shards = shards;
         this.incremental = incremental;
+        this.isSessionCached = isSessionCached;
         response.setSessionId(sessionId);
     }
 
@@ -45,9 +53,11 @@ final class FetchResponseBuilder {
     void sendResponse(FetchSession session, RecordBuffer buffer) {
         Collection<FetchSessionPartition> partitions =
                 incremental ? session.getVisitedPartitions() : session.getPartitions();
+        // Without a cached session, only the client's fetch offset can retain the progress over gaps.
+        boolean reportsGaps = !isSessionCached && buffer.getSizeBytes() == 0;
         Runnable step = () -> {
             try {
-                encodeResponse(partitions, session);
+                encodeResponse(partitions, session, reportsGaps);
             } finally {
                 buffer.releaseBuffers();
             }
@@ -59,13 +69,14 @@ final class FetchResponseBuilder {
         }
     }
 
-    private void encodeResponse(Collection<FetchSessionPartition> partitions, FetchSession session) {
+    private void encodeResponse(
+            Collection<FetchSessionPartition> partitions, FetchSession session, boolean reportsGaps) {
         Permissions permissions = context.getPermissions();
         boolean permissionsChanged = !session.wasCheckedAgainst(permissions);
         int recordBytes = 0;
         int smallRangeBytes = 0;
         for (FetchSessionPartition partition : partitions) {
-            PartitionData data = partition.takeResult(!incremental);
+            PartitionData data = partition.takeResult(!incremental, reportsGaps);
             if (data != null) {
                 if (permissionsChanged && !isReadable(partition.getTopic(), permissions)) {
                     // Access was revoked during the wait, so the records may be newer than the revocation.

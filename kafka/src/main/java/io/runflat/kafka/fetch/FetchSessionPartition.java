@@ -117,7 +117,7 @@ final class FetchSessionPartition {
         return records == null ? 0 : records.sizeInBytes();
     }
 
-    /** Returns whether the result has records, or a gap batch instead. */
+    /** Returns whether the result has records, or has skipped gaps. */
     boolean hasRecords() {
         return result != null && readOffset > position.fetchOffset();
     }
@@ -136,8 +136,8 @@ final class FetchSessionPartition {
     }
 
     /**
-     * Continues after the gaps that earlier requests for this fetch offset have read, because KafkaJS does not advance past a
-     * gap batch. A forced election may reuse their offsets, so {@code replicaEpoch} must not have changed.
+     * Continues after the gaps that earlier requests for this fetch offset have read.
+     * A forced election may reuse their offsets, so {@code replicaEpoch} must not have changed.
      */
     void skipKnownGaps(int replicaEpoch) {
         if (leadingGap != null && leadingGap.replicaEpoch() == replicaEpoch) {
@@ -218,11 +218,17 @@ final class FetchSessionPartition {
                         || result.preferredReadReplica() >= 0);
     }
 
-    /** Ends the request for this partition. Returns null if nothing changed and {@code required} is false. */
+    /**
+     * Ends the request for this partition. Returns null if nothing changed and {@code required} is false.
+     *
+     * <p>librdkafka doubles its fetch size for each result that has only batches without records, and fails at 1 GiB. So a gap
+     * batch is sent only if no record follows it, or with {@code reportsGap}. Otherwise {@link #skipKnownGaps} continues the read.
+     */
     @Nullable
-    PartitionData takeResult(boolean required) {
+    PartitionData takeResult(boolean required, boolean reportsGap) {
         PartitionData data = null;
-        if (records == null && leadingGap != null && hasRecords() && !hasFailed()) {
+        boolean hasOnlyGaps = records == null && hasRecords() && !hasFailed();
+        if (leadingGap != null && hasOnlyGaps && (reportsGap || hasReachedHighWatermark())) {
             records = createGapRecords(leadingGap);
         }
         if (required || offsetsUnreported || records != null || hasFailed()) {
