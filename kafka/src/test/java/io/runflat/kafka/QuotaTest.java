@@ -14,6 +14,7 @@ import io.runflat.metadata.security.QuotaKey.Selector;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.AutoClose;
@@ -40,6 +41,38 @@ class QuotaTest {
         client.sendRequest(new ApiVersionsRequestData(), 0);
         assertThat(client.hasResponseWithin(1_900)).isFalse();
         assertThat(client.hasResponseWithin(200)).isTrue();
+    }
+
+    /** A former leader can forward only the requests that it has dispatched. */
+    @ParameterizedTest
+    @CsvSource({"apache-kafka-java, false, 16", "apache-kafka-java, true, 1", "librdkafka, false, 1"})
+    void dispatchesPipelinedForwardableBatchesDuringAMute(
+            String softwareName, boolean isIdempotent, int expectedCount) {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient client = connectSoftware(softwareName);
+        for (int sequence = 0; sequence < 40; sequence++) {
+            byte[] batch = isIdempotent
+                    ? TestBatches.createIdempotentBatch(sequence, 2 * BYTES_PER_SECOND)
+                    : createBatch(2 * BYTES_PER_SECOND);
+            client.sendRequest(createProduce(topic, batch), 12);
+        }
+
+        broker.scheduler.runForMs(10);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(expectedCount);
+        // Each request adds 2 s to the mute, and the initial burst covers 1 s.
+        broker.scheduler.runForMs(2_000 * expectedCount - 1_100);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(expectedCount);
+        broker.scheduler.runForMs(200);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(2 * expectedCount);
+    }
+
+    private TestClient connectSoftware(String softwareName) {
+        TestClient client = broker.connectClient();
+        client.callApi(
+                new ApiVersionsRequestData().setClientSoftwareName(softwareName).setClientSoftwareVersion("1"),
+                3,
+                ApiVersionsResponseData.class);
+        return client;
     }
 
     @Test

@@ -30,8 +30,12 @@ final class TestBatches {
     }
 
     static byte[] createIdempotentBatch(int sequence) {
+        return createIdempotentBatch(sequence, 10);
+    }
+
+    static byte[] createIdempotentBatch(int sequence, int valueSize) {
         return copyBytes(MemoryRecords.withIdempotentRecords(
-                Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(1000, new byte[10])));
+                Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(1000, new byte[valueSize])));
     }
 
     /** Returns an edited copy with a correct length and checksum. */

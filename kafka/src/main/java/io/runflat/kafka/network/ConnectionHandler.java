@@ -236,7 +236,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 resumeDispatching();
             });
         }
-        return muteNanos == 0 && responses.hasCapacity();
+        return (muteNanos == 0 || session.getMuteExemption().admitsRequest()) && responses.hasCapacity();
     }
 
     private RequestFrameDecoder.SizeRange getFrameSizes() {

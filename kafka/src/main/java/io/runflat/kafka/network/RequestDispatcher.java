@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.network.RequestDecoder.DecodedRequest;
+import io.runflat.kafka.security.ClientSession;
 import io.runflat.metadata.security.QuotaKey;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -217,6 +218,8 @@ final class RequestDispatcher {
             resumeListener.run();
             return;
         }
+        ClientSession session = connection.getSession();
+        session.getMuteExemption().recordRequest(frame.readableBytes(), session.getRemainingMuteNanos() > 0);
         QueuedResponse response =
                 new QueuedResponse(connection, decoded.api().key(), requestClass, frame.readableBytes());
         Responder responder = new Responder(connection, decoded.header(), heap, responses, response);

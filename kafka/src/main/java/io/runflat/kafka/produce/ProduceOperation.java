@@ -91,6 +91,10 @@ final class ProduceOperation {
         return request.getConnection().getMetrics();
     }
 
+    boolean isThrottled() {
+        return response.throttleTimeMs() > 0;
+    }
+
     int getTimeoutMs() {
         return timeoutMs;
     }

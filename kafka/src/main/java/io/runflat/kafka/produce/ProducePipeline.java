@@ -63,6 +63,11 @@ final class ProducePipeline {
                 int length = hasRecords ? request.getRecordsLength(recordsOrdinal++) : 0;
                 PartitionId partitionId = Partitions.findPartitionId(topic, partitionData.index());
                 BatchRange batch = new BatchRange(request.getFrame(), index, length);
+                if (operation.isThrottled()
+                        && operation.getTiming().reversesRetries()
+                        && !batch.readIdentity().isIdempotent()) {
+                    connection.getSession().getMuteExemption().recordForwardableBatch();
+                }
                 if (topicError.isFailure()) {
                     operation.setError(response, null, topicError);
                 } else if (topic == null || partitionId == null) {

@@ -36,6 +36,7 @@ public final class ClientSession {
     private final String host;
     private final Clock clock;
     private final AtomicLong mutedUntilNanos = new AtomicLong(NOT_MUTED);
+    private final MuteExemption muteExemption = new MuteExemption();
 
     private @Nullable SaslExchange exchange;
     private boolean usesRawTokens;
@@ -230,6 +231,11 @@ public final class ClientSession {
             mutedUntilNanos.compareAndSet(untilNanos, NOT_MUTED);
         }
         return Math.max(remainingNanos, 0);
+    }
+
+    /** Only on the connection's loop. */
+    public MuteExemption getMuteExemption() {
+        return muteExemption;
     }
 
     void setPrincipal(String principal) {
