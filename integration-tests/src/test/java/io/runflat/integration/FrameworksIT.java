@@ -151,11 +151,17 @@ class FrameworksIT {
             }
 
             createUntranslatableOffsets(source);
+            // Key and value together exceed the producer's default max.request.size.
+            List<String> largeValues = List.of("v".repeat(1 << 20));
+            source.createTopic(new NewTopic("large", 1, (short) 3).configs(Map.of("max.message.bytes", "4000000")));
+            source.produceValues("large", largeValues, Map.of("max.request.size", 4_000_000));
 
             try (ExternalCommand mirrorMaker = startJava(MirrorMaker.class, writeMirrorMakerSettings(kafka))) {
                 waitForValue(mirrorMaker, (long) RECORD_COUNT, () -> sumCommittedOffsets("billing"));
                 waitForValue(mirrorMaker, readValues(source, "prices"), () -> readValues(clients, "prices"));
                 waitForValue(mirrorMaker, List.of("key", "last"), () -> readValues(clients, "compacted"));
+                waitForValue(
+                        mirrorMaker, true, () -> readValues(clients, "large").equals(largeValues));
                 resetOffsetsAsDocumented(List.of("orders", "expired", "compacted"));
                 waitForValue(
                         mirrorMaker,
