@@ -5,11 +5,10 @@ The other [known issues](../README.md#known-issues) have entries of their own.
 
 | Bug | Test | Why it is open |
 |---|---|---|
-| An isolated ISR acknowledges writes to a deleted topic, and keeps revoked ACLs and credentials | `ControllerOutageTest` | It cannot tell its isolation from an outage of the controllers. Requiring a lease would stop all writes in that outage |
+| An isolated ISR keeps revoked ACLs and credentials, and a topic whose deletion timed out | None: it is the specified behavior without controllers | It cannot tell its isolation from an outage of the controllers. Requiring a lease would stop all writes in that outage |
 | A deleted topic's name stays reserved | `TopicRecreationTest` | The reservation keeps that ISR from serving beside a successor |
 | No write commits with no controller and one ISR member down | `ControllerOutageTest` | Only a controller can remove a member |
-| A timed-out offset commit overwrites a later one | `OffsetApisTest` | A commit has no sequence number. Dropping those of closed connections would also drop the last commit of a client that exits without waiting |
-| A position in a deleted topic is committed to its successor | `OffsetApisTest` | Refusing an old leader epoch would also refuse offsets that are copied from another cluster with their epochs |
+| A position in a deleted topic is committed to its successor | `OffsetApisTest` | Refusing an old leader epoch would also refuse offsets that are copied from another cluster with their epochs, and those of Sarama, which sends epoch 0. Forcing a rebalance would make a consumer with `auto.offset.reset=latest` skip records |
 | A lost range leaves all groups of an offsets partition without a coordinator | `SnapshotTest` | The coordinator cannot know which groups the range contained. A group that looks new may have had members or offsets in it, so any answer could be wrong |
 | No offset is fetched while writes are refused, if a new leader has entries above its high watermark | `FailoverTest` | It [cannot tell whether they were acknowledged](bug-offset-fetch-waits-for-marker.md) |
 | A fetch of expired offsets waits while nothing commits | `LogStartTest` | An election could undo a reported deletion |
@@ -17,6 +16,5 @@ The other [known issues](../README.md#known-issues) have entries of their own.
 | A segment of format 1 or 2 serves a foreign block after its first | `RepairedVersion1Test` | Nothing in that block names its segment |
 | Two stalled disks delay all partitions of a producer without idempotence | `StalledPartitionTest` | Responses keep the request order, and an early error would cause duplicates |
 | An expired producer whose last batch is not found is refused twice | `LateRetryTest` | The refusals detect a batch that overtook its predecessor |
-| A follower that cannot catch up gets no substitute | `SubstitutePolicyTest` | Its broker and directory count as healthy |
-| Substitutes exceed the replica limit, and followers `group.memory.bytes` | `ClusterCapacityTest`, `MemoryLimitTest` | A refusal would cost the partition a copy. A follower that unloads its groups must load them when it is elected, and meanwhile admits more of its own |
+| A follower exceeds `group.memory.bytes` | `MemoryLimitTest` | A refusal would cost the partition a copy. A follower that unloads its groups must load them when it is elected, and meanwhile admits more of its own |
 | A name that is repeated over 1,000 times occupies a request worker | `LargeRequestTest` | In some APIs the reader [cannot tell a key from a setting](bug-colliding-names-occupy-a-worker.md) |

@@ -128,3 +128,59 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | `BrokerRecoveryIT` waits until the leader knows of both failures | As strict for its one exact error. It no longer covers the interval before that, in which a batch is appended but not acknowledged; `CommitRuleTest` and the fault run's P5 check do |
 | The fault run replaces a consumer after [one deadlock of librdkafka](librdkafka-deadlock.md#the-check) | Accepted by a model that had not written it: only both stacks of that cycle replace a client, at the same offsets |
 | The fault run's `STALLED_CONSUMER` excludes an unavailable partition | Accepted by the same model: the check is about follower reads, and the outage is taken from the reference consumer alone |
+
+## Seventh review, up to commit 4a07a08b
+
+| Change | Verdict |
+|---|---|
+| The order check's exemption of an unknown topic ends at the first acknowledgment (`d8e257b1`) | Stricter. The exemption is now removed |
+| `appliesCommitThatSucceedsAfterItsTimeout` commits before it fetches (`de1c3da7`) | As strict for its subject: the commit still succeeds only after its timeout. A fetch no longer waits for a commit that has failed, which no promise requires. `fetchWaitsForAnEarlierCommit` covers a pending one |
+| `TestLog` measures the quorum's age in nanoseconds | As strict: it removes a rounding of up to 1 ms, and no assertion or limit changed with it |
+| `SecurityControlTest` expects the credential's creation version | Stricter: the same comparison of all fields, with one more exact value |
+| `RetryOrderTest` replaces the test of reversed retries in `AmbiguousBatchTest` | As strict: it requires the same order, of more batches. The old test awaited the later batch's answer before it sent the earlier one, and never repeated it |
+| `IdempotenceTest` expects an expired producer's batch at its first attempt | As strict: the two refusals were the sign of the expiry, which is now asserted directly. `batchOfAnExpiredProducerDoesNotOvertakeItsPredecessor` covers the refusal |
+| `FakePartition` consults the `RetryOrder` | As strict: the former rule applies without one. The fake repeats the leader's decision, so `ProduceTest` shows only that refusals are recorded, and `RetryOrderTest` the decision |
+| The lagging log's test asserts the start offset instead of the size (`4a07a08b`) | Stricter: it fails when needed compaction waits for the budget. It tolerates 5 of 100 keys too few; two other tests of that class keep the exact lower bound |
+| `RecoveryWaitIT` replaces the script of the restarted recovery wait | As strict: both allow 20 s with two serving replicas. It sets the former default of 10 s. It fails on 0.2.0 |
+| `TombstoneRetentionIT` replaces the script of the early purge | As strict for that bug: on 0.2.0 the tombstone is gone after 7 of 20 s. If no read sees the value, the time counts from the broker's start, which is a few seconds more lenient. `CompactionTest` has the case without that race |
+
+## Checks that were relaxed after a failure
+
+| Relaxation | State in 0.3.0 |
+|---|---|
+| The simulator accepted a replaced leader's own high watermark | Restored for leaders. Consumers with a rack stay exempt, since a follower's response with records is unconfirmed, which is a [known issue](bug-follower-reports-outdated-log-end.md) |
+| It accepted a sequence error for an old retry whose original was deleted | Restored. No such error occurred in 500 seeds each of `TIME_RETENTION` and `RETENTION_CHANGES`. The case is rare, so that is weak evidence |
+| Its order check exempted refusals for a new topic | Restored. 1,500 seeds of `HANDOVERS` pass |
+| It exempts librdkafka's batches in flight at a leader change, and checks the order of retries only in `HANDOVERS`, after start-up | Stays. The first is inside the client. Other faults break connections, and [those retries are still reversed](bug-reversed-retries.md) |
+| It injected undetectable rollbacks and WAL corruption only with an unlimited recovery wait | Restored: that wait is now the default. Runs with a configured timeout still omit them, since that setting accepts the loss |
+| The fault run's `STALLED_CONSUMER` excuses an unavailable partition | Stays. The restarted wait is fixed, but a partition now waits without limit for a replica that may have the only copy |
+| It replaces a deadlocked librdkafka consumer, and limits one producer's backlog | Stays. The deadlock and the renumbering are inside the client, and are known issues |
+| Its order check without idempotence uses `retries=0`, and its P5 check omits two to four of six brokers being out | Stays. It breaks connections, and clients cannot tell which disks hold a record |
+| `BrokerRecoveryIT` waits until the leader knows of both failures | Stays: before that, another retriable error is correct |
+| The controller's fuzzer skipped heartbeats with unknown metadata | Restored with [the fix](bug-heartbeat-stops-controller.md) |
+| KafkaJS sends one partition per call, and Sarama retries `COORDINATOR_LOAD_IN_PROGRESS` | Stays. The first loses records [on Kafka too](ambiguous-batches.md), and the second is a retriable error |
+| Probe topics have two replicas | Stays: the loss of an only replica is outside the guarantees |
+| CI skipped `RollingUpgradeIT` | Restored: `.ci/run` upgrades from both releases. The Dockerfile and the systemd unit are still never run |
+
+## Failures of 0.2.0's runs that were left unexplained
+
+| Failure | State |
+|---|---|
+| One history had uncommitted offsets for 120 s after a power loss | Explained: the generator did not repeat a commit. Fixed in `d5e82754` |
+| `OFFSET_CONFLICT` and `LOST_COMMIT` at offset 0 in the fleet | Explained by a controller's log line: the generator outlived its cluster |
+| 332 unnamed violations of one fleet shard | Unexplained. Consumers that retention overtook are likely, but the shard was ended before it named them |
+| Stalls after a kill on 60 brokers were not hidden | Unexplained. One later run hid them |
+| A poller got no log start for 500 s | Unexplained. Stale epochs in librdkafka account for 25 s |
+| A consumer that hung, two stalls of 60 s, and 90 violations of the churn | Attributed by inference only, to the client's deadlock and to a stale topic ID. No evidence was added |
+| Episodes of high latency without a fault | Unexplained. The [background budget](bug-background-budget-ignores-long-burst.md) may have caused those beside background work |
+| `mvn verify` on 2 cores was not repeated, and the mutations' baseline timed out | Explained: a broken link in the docs, and busy cores |
+
+## What these checks leave untested
+
+| Harness | Omits |
+|---|---|
+| Simulator | Ratis, sockets, TLS, SASL, ACLs, quotas, `acks=0`, the admin APIs, delivery timeouts, data races, forced elections and lost metadata. Many mutations pass it or were not run against it; a unit test catches those |
+| Fuzzers and models | TLS, the Raft log's files, and tail join with four brokers |
+| `tools/fault-run` | Real device stalls and I/O errors, torn blocks, WAL and checkpoint corruption, forced elections, several wrong clocks, TLS, several directories, and over 12,000 messages/s |
+| Fleet and latency runs | The read-back of the logs |
+| librdkafka's suite | Every release after 0.1.0 |
