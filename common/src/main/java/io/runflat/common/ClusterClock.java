@@ -39,10 +39,13 @@ public final class ClusterClock {
     private final Map<String, Reading> readings = new HashMap<>();
 
     /** The steps of the upper bound. */
-    private final StepHistory steps = new StepHistory();
+    private final StepHistory steps = new StepHistory(Long.MAX_VALUE);
 
-    /** The steps by which a quorum has passed earlier write times, also before the first vote of this process. */
-    private final StepHistory quorumSteps = new StepHistory();
+    /**
+     * The steps by which a quorum has passed any node's earlier write times, also before the first vote of this process. Each
+     * protects only the write times near its own offset, so it does not replace a step with another offset.
+     */
+    private final StepHistory quorumSteps = new StepHistory(READING_TIMEOUT_MS);
 
     /** The steps from before the first vote that each node has last reported. */
     private final Map<String, List<Step>> reportedSteps = new HashMap<>();
@@ -62,6 +65,9 @@ public final class ClusterClock {
     private long lowestWriteOffsetMs = Long.MAX_VALUE;
 
     private long totalStepMs;
+
+    /** The lowest upper bound since a quorum last passed it. A node that started meanwhile may have stamped writes with it. */
+    private long lowestUpperOffsetMs = Long.MAX_VALUE;
 
     /** A vote needs {@code minClockCount} clocks, including the local one. */
     public ClusterClock(Clock clock, int minClockCount) {
@@ -212,6 +218,11 @@ public final class ClusterClock {
     private void updateWriteOffsets(long lowerOffsetMs) {
         highestLowerOffsetMs = Math.max(highestLowerOffsetMs, lowerOffsetMs);
         lowestWriteOffsetMs = Math.min(lowestWriteOffsetMs, getWriteOffsetMs());
+        lowestUpperOffsetMs = Math.min(lowestUpperOffsetMs, upperBoundOffsetMs);
+        if (lowerOffsetMs - lowestUpperOffsetMs >= MIN_STEP_MS) {
+            quorumSteps.addStep(lowestUpperOffsetMs, voteTimeMs);
+            lowestUpperOffsetMs = upperBoundOffsetMs;
+        }
         if (lowerOffsetMs - lowestWriteOffsetMs >= MIN_STEP_MS) {
             quorumSteps.addStep(lowestWriteOffsetMs, voteTimeMs);
             totalStepMs += getWriteOffsetMs() - lowestWriteOffsetMs;

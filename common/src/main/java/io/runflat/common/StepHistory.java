@@ -12,21 +12,34 @@ final class StepHistory {
     /** The time was {@code offsetMs} ahead of the monotonic clock until it stepped forward at {@code endMs}. */
     record Step(long offsetMs, long endMs) {}
 
-    /** Ascending in both components. */
+    /** Ascending in {@code endMs}. */
     private final List<Step> steps = new ArrayList<>();
 
-    /** Keeps no step if another one has a lower offset until later. */
+    private final long maxOffsetGapMs;
+
+    /** A step replaces one that ended no later and whose offset is higher by at most {@code maxOffsetGapMs}. */
+    StepHistory(long maxOffsetGapMs) {
+        this.maxOffsetGapMs = maxOffsetGapMs;
+    }
+
     void addStep(long offsetMs, long endMs) {
-        if (steps.stream().anyMatch(step -> step.offsetMs() <= offsetMs && step.endMs() >= endMs)) {
+        Step added = new Step(offsetMs, endMs);
+        if (steps.stream().anyMatch(step -> canReplace(step, added))) {
             return;
         }
-        steps.removeIf(step -> step.offsetMs() >= offsetMs && step.endMs() <= endMs);
-        steps.add(new Step(offsetMs, endMs));
+        steps.removeIf(step -> canReplace(added, step));
+        steps.add(added);
         steps.sort(Comparator.comparingLong(Step::endMs));
         if (steps.size() > MAX_STEP_COUNT) {
-            long lowestOffsetMs = steps.removeFirst().offsetMs();
-            steps.addFirst(new Step(lowestOffsetMs, steps.removeFirst().endMs()));
+            Step first = steps.removeFirst();
+            Step second = steps.removeFirst();
+            steps.addFirst(new Step(Math.min(first.offsetMs(), second.offsetMs()), second.endMs()));
         }
+    }
+
+    private boolean canReplace(Step step, Step other) {
+        long offsetGapMs = other.offsetMs() - step.offsetMs();
+        return offsetGapMs >= 0 && offsetGapMs <= maxOffsetGapMs && step.endMs() >= other.endMs();
     }
 
     /** The time has returned to {@code offsetMs}. */

@@ -202,6 +202,31 @@ final class RetentionClockTest {
         assertExpiresAfterRestart(RETENTION_MS * 3 / 4);
     }
 
+    /** The controllers have seen both steps. The broker has restarted between them, so it stamps with the wrong time. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, YEAR_MS})
+    void reversalOfABackwardStepDuringDowntimeDeletesNothingEarly(long finalErrorMs) {
+        storage.scheduler.runForMs(1_000);
+        restartWithAllClockErrors(-YEAR_MS);
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        restartWithAllClockErrors(finalErrorMs);
+
+        assertThat(log.getStartOffset()).isZero();
+    }
+
+    @Test
+    void writeFromBeforeABackwardAndALargerForwardStepIsNotDeletedEarly() {
+        commitBatch(0);
+        storage.scheduler.runForMs(TOLERANCE_MS);
+        forceCheckpoint();
+        restartWithAllClockErrors(-YEAR_MS);
+        restartWithAllClockErrors(YEAR_MS);
+
+        assertThat(log.getStartOffset()).isZero();
+    }
+
     @Test
     @ExpectedToFail("A forward step of most clocks that no running node has seen expires records early")
     void forwardStepWhileAllNodesAreDownDeletesNothingEarly() {
@@ -284,6 +309,13 @@ final class RetentionClockTest {
         forceCheckpoint();
 
         assertExpiresAfterRestart(RETENTION_MS / 2);
+    }
+
+    private void restartWithAllClockErrors(long errorMs) {
+        storage.wallClockErrorMs = errorMs;
+        storage.controllerClocks.setErrorsMs(errorMs, errorMs, errorMs);
+        restartStorage();
+        storage.scheduler.runForMs(TOLERANCE_MS);
     }
 
     private void writeBatchWithFutureWriteTime() {
