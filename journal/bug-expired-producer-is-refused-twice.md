@@ -11,7 +11,10 @@ A model saw Sarama 1.50 hang after these refusals.
 
 **Test.** `LateRetryTest.nextBatchOfAnExpiredProducerIsAcceptedAtTheFirstAttempt`.
 
-**Cost.** Each attempt reads up to 64 MiB before the last offset of any expired producer.
+**Cost.** An attempt reads the log below the last offset of any expired producer, if that is at most 16 MiB.
 
-**Open.** A producer whose last batch is older than that, or is deleted, is still refused twice
+**Undone.** Reading the last 64 MiB of any larger log as well. A tester (a model) showed that these searches queue: 300 returning producers waited
+60 s at the median, against 0.35 s now. `newBatchOfAnExpiredProducerReadsNothingFromALargeLog` fails with that rule.
+
+**Open.** A producer in a larger log, or whose last batch is deleted, is still refused twice
 (`expiredProducerWhoseBatchesAreDeletedIsAcceptedAtTheFirstAttempt`, expected to fail).

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -176,6 +177,19 @@ class LateRetryTest {
         expireProducers();
 
         assertThat(sendBatch(createBatch(2)).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    /** A partition runs one search at a time, so a read for each returning producer would delay all of them. */
+    @Test
+    void newBatchOfAnExpiredProducerReadsNothingFromALargeLog() {
+        for (int megabyteCount = 0; megabyteCount < 20; megabyteCount++) {
+            cluster.commitValues(LongStream.range(0, 5_000).toArray());
+        }
+        sendBatch(createBatch(0));
+        expireProducers();
+        cluster.getBroker(1).setReadsStalled(true);
+
+        assertThat(sendUntilAccepted(createBatch(1)).error).isEqualTo(PartitionError.NONE);
     }
 
     /** Sarama 1.50 can hang after the two refusals that precede the acceptance. */

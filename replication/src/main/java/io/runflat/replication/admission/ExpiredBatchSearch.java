@@ -16,8 +16,8 @@ import io.runflat.storage.ReadStatus;
  * timestamp. For a batch that was created after the expiration, that range is empty.
  */
 final class ExpiredBatchSearch {
-    /** The end of the range is scanned whatever its timestamps: for the predecessor, and for a retry with new timestamps. */
-    private static final long TAIL_BYTES = 64 << 20;
+    /** A range of this size is scanned whatever its timestamps: for the predecessor, and for a retry with new timestamps. */
+    private static final long SMALL_RANGE_BYTES = 16 << 20;
 
     /** How far a client's clock may be ahead of a LogAppendTime. */
     private static final long CLOCK_SKEW_MS = 900_000;
@@ -42,8 +42,8 @@ final class ExpiredBatchSearch {
     /** Skips the offsets that are too old for {@code batch}, and then runs {@code onComplete}, unless there is no need. */
     void skipOlderBatches(IncomingBatch batch, boolean hasLogAppendTime, Runnable onComplete) {
         // Every new producer starts at sequence 0.
-        long tailOffset = batch.identity.baseSequence() == 0 ? endOffset : findTailOffset();
-        if (tailOffset <= log.getStartOffset()) {
+        if (batch.identity.baseSequence() != 0
+                && log.getRanges().estimateBytes(log.getStartOffset(), endOffset) <= SMALL_RANGE_BYTES) {
             return;
         }
         long timestampMs = Math.min(
@@ -51,12 +51,11 @@ final class ExpiredBatchSearch {
                 RecordBatches.getMaxTimestamp(batch.source, batch.index));
         lookupPending = true;
         log.findBatchByTimestamp(timestampMs - (hasLogAppendTime ? CLOCK_SKEW_MS : 0), 0, lookup -> {
-            long timestampOffset = switch (lookup) {
+            scanOffset = switch (lookup) {
                 case BatchLookup.Found(byte[] found) -> RecordBatches.getBaseOffset(Unpooled.wrappedBuffer(found), 0);
                 case BatchLookup.NotFound _ -> endOffset;
                 case BatchLookup.Failed _ -> 0;
             };
-            scanOffset = Math.min(timestampOffset, tailOffset);
             lookupPending = false;
             onComplete.run();
         });
@@ -107,20 +106,6 @@ final class ExpiredBatchSearch {
             }
         }
         return status;
-    }
-
-    private long findTailOffset() {
-        long lowOffset = log.getStartOffset();
-        long highOffset = endOffset;
-        while (lowOffset < highOffset) {
-            long middleOffset = (lowOffset + highOffset) >>> 1;
-            if (log.getRanges().estimateBytes(middleOffset, endOffset) <= TAIL_BYTES) {
-                highOffset = middleOffset;
-            } else {
-                lowOffset = middleOffset + 1;
-            }
-        }
-        return highOffset;
     }
 
     /** A client that restarts its sequences starts at 0, so that batch needs the same timestamps. */
