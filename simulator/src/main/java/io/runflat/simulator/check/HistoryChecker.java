@@ -180,7 +180,7 @@ public final class HistoryChecker {
                 offset,
                 partition.getId());
         checkPromise(
-                status != ReadStatus.FAILED || broker.mayFailReads(),
+                status != ReadStatus.FAILED || broker.mayFailReads(partition.getId()),
                 "P6: %s has no unscrubbed damage but cannot read %s at offset %d",
                 broker,
                 partition.getId(),

@@ -40,6 +40,7 @@ public final class SimulatedBroker extends SimulatedMachine {
     private static final int KEY_MAP_BYTES = 512;
 
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedBroker.class);
+    private static final long OPEN_TIMEOUT_MS = 15_000;
     private static final int MAX_DOWNTIME_MS = 2_000;
     private static final int MAX_DRAIN_PASS_COUNT = 100;
 
@@ -72,10 +73,8 @@ public final class SimulatedBroker extends SimulatedMachine {
     private Consumer<Partition> replicaListener = _ -> {};
     private @Nullable BrokerNode node;
     private @Nullable SimulatedListener clientListener;
-    private long errorCountAtStart;
     private boolean shuttingDown;
     private boolean scrubbed;
-    private boolean mayHaveBadBlocks;
 
     /** From the latest request, so that the final shutdown overrides the restart of one that is in progress. */
     private long shutdownDowntimeMs;
@@ -143,31 +142,31 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     /** Returns the partition's logs in all open directories. A directory that was absent can hold an older copy. */
     public List<PartitionLog> getLogs(PartitionId partitionId) {
-        Shards shards = findShards();
-        if (shards == null) {
-            return List.of();
-        }
-        int shardIndex = shards.getShard(partitionId).getIndex();
         return disks.stream()
-                .map(this::findDirectory)
-                .filter(Objects::nonNull)
-                .map(directory -> directory.getLogStore(shardIndex).findLog(partitionId))
+                .map(disk -> findLog(disk, partitionId))
                 .filter(Objects::nonNull)
                 .toList();
     }
 
-    /** Returns whether an injected fault permits a read of committed data to fail. */
-    public boolean mayFailReads() {
-        return shuttingDown || hasSeenIoError() || hasUnscrubbedDamage();
+    private @Nullable PartitionLog findLog(SimulatedDisk disk, PartitionId partitionId) {
+        Shards shards = findShards();
+        DataDirectory directory = findDirectory(disk);
+        return shards == null || directory == null
+                ? null
+                : directory.getLogStore(shards.getShard(partitionId).getIndex()).findLog(partitionId);
+    }
+
+    /** Returns whether an injected fault of a disk with that partition permits a read of committed data to fail. */
+    public boolean mayFailReads(PartitionId partitionId) {
+        return shuttingDown
+                || disks.stream()
+                        .filter(disk -> findLog(disk, partitionId) != null)
+                        .anyMatch(disk -> disk.hasSeenIoError()
+                                || (!scrubbed && (disk.isDamaged() || disk.mayHaveBadBlock(partitionId))));
     }
 
     public boolean hasUnscrubbedDamage() {
-        return !scrubbed && (mayHaveBadBlocks || disks.stream().anyMatch(SimulatedDisk::isDamaged));
-    }
-
-    /** A block that fails consecutive reads counts as corrupt until it is read again, also after a restart. */
-    public void recordRandomReadErrors() {
-        mayHaveBadBlocks = true;
+        return !scrubbed && disks.stream().anyMatch(disk -> disk.isDamaged() || disk.mayHaveBadBlock());
     }
 
     /** Only after the last fault. */
@@ -177,7 +176,7 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     /** Returns whether a disk has failed an operation of the latest process. */
     public boolean hasSeenIoError() {
-        return countIoErrors() > errorCountAtStart;
+        return disks.stream().anyMatch(SimulatedDisk::hasSeenIoError);
     }
 
     public boolean isShuttingDown() {
@@ -225,7 +224,7 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     @Override
     void startNode(SimulatedProcess process, Transport transport) {
-        errorCountAtStart = countIoErrors();
+        disks.forEach(SimulatedDisk::recordProcessStart);
         shuttingDown = false;
         process.setCrashHandler(this::completeCrashDuringIo);
         List<EventLoop> shardLoops = IntStream.range(
@@ -255,7 +254,20 @@ public final class SimulatedBroker extends SimulatedMachine {
                 GROUP_CONFIG,
                 TopicDefaults.STANDARD,
                 cluster.getConfig().maxCatchUpBytes());
-        handleCompletion(BrokerNode.open(config, environment), opened -> registerNode(opened, transport));
+        long startMs = scheduler.getNowMs();
+        handleCompletion(BrokerNode.open(config, environment), opened -> {
+            checkDirectoriesOpened(opened, scheduler.getNowMs() - startMs);
+            registerNode(opened, transport);
+        });
+    }
+
+    /** A broker also continues without a directory whose recovery has a bug, which replication would then hide. */
+    private void checkDirectoriesOpened(BrokerNode opened, long durationMs) {
+        for (SimulatedDisk disk : disks) {
+            if (disk.findDirectory(opened) == null && !disk.hasSeenIoError() && durationMs < OPEN_TIMEOUT_MS) {
+                throw new AssertionError("P6: " + disk + " did not open, without an I/O error or a timeout");
+            }
+        }
     }
 
     @Override
@@ -339,11 +351,5 @@ public final class SimulatedBroker extends SimulatedMachine {
 
     private long drawDowntimeMs() {
         return Randomness.drawLogUniform(random, 10, MAX_DOWNTIME_MS);
-    }
-
-    private long countIoErrors() {
-        return disks.stream()
-                .mapToLong(disk -> disk.getFileSystem().getFaults().getErrorCount())
-                .sum();
     }
 }

@@ -1,6 +1,7 @@
 package io.runflat.simulator.cluster;
 
 import io.runflat.common.DirectoryId;
+import io.runflat.common.PartitionId;
 import io.runflat.server.node.BrokerNode;
 import io.runflat.storage.DataDirectory;
 import io.runflat.testkit.SimulatedEventLoop;
@@ -8,7 +9,9 @@ import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.file.SimulatedFileSystem;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +23,14 @@ public final class SimulatedDisk {
     private final Path path;
     private final SimulatedFileSystem fileSystem;
     private final List<SimulatedEventLoop> ioLoops = new ArrayList<>();
+    private final Set<String> badBlockPaths = new HashSet<>();
     private long maxLatencyNanos = HEALTHY_LATENCY_NANOS;
     private boolean stalled;
     private boolean damaged;
     private boolean lost;
+    private long errorCountAtStart;
+    private String lastFailedReadPath = "";
+    private int failedReadCount;
     private DirectoryId detectablyOldId = DirectoryId.NONE;
 
     SimulatedDisk(String machineName, int index, RandomGenerator random) {
@@ -47,6 +54,36 @@ public final class SimulatedDisk {
 
     public void markDamaged() {
         damaged = true;
+    }
+
+    void recordProcessStart() {
+        errorCountAtStart = fileSystem.getFaults().getErrorCount();
+    }
+
+    /** Returns whether an operation of the latest process has failed. */
+    boolean hasSeenIoError() {
+        return fileSystem.getFaults().getErrorCount() > errorCountAtStart;
+    }
+
+    /**
+     * A block that fails two consecutive reads counts as corrupt if the next read, of another file, succeeds. It stays so
+     * until it is read again, also after a restart.
+     */
+    public void recordRead(String filePath, boolean hasFailed) {
+        if (!hasFailed && failedReadCount >= 2 && !filePath.equals(lastFailedReadPath)) {
+            badBlockPaths.add(lastFailedReadPath);
+        }
+        failedReadCount = !hasFailed ? 0 : filePath.equals(lastFailedReadPath) ? failedReadCount + 1 : 1;
+        lastFailedReadPath = hasFailed ? filePath : "";
+    }
+
+    boolean mayHaveBadBlock() {
+        return !badBlockPaths.isEmpty();
+    }
+
+    /** A shared file has batches of any partition. */
+    boolean mayHaveBadBlock(PartitionId partitionId) {
+        return badBlockPaths.stream().anyMatch(file -> file.endsWith(".data") || file.contains(partitionId + "_"));
     }
 
     /** Only after the last fault, whose end would clear the errors. */

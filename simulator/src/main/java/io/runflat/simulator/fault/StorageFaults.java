@@ -81,10 +81,13 @@ final class StorageFaults {
         DiskFaults faults = disk.getFileSystem().getFaults();
         double probability = random.nextBoolean() ? 1 : 0.1;
         LOG.info("Failing {} on {} with probability {}", operations, disk, probability);
-        if (operations.contains(Operation.READ) && probability < 1) {
-            broker.recordRandomReadErrors();
-        }
-        faults.failOperations((operation, _) -> operations.contains(operation) && random.nextDouble() < probability);
+        faults.failOperations((operation, path) -> {
+            boolean hasFailed = operations.contains(operation) && random.nextDouble() < probability;
+            if (operation == Operation.READ) {
+                disk.recordRead(path, hasFailed);
+            }
+            return hasFailed;
+        });
         timer.scheduleEnd(() -> {
             faults.failOperations((_, _) -> false);
             if (broker.hasSeenIoError()) {
