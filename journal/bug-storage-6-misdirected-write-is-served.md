@@ -10,8 +10,4 @@
 
 **Test.** `MisdirectedWriteTest`, `RepairedVersion1Test.segmentWithTheHeaderOfAnotherIsNotServed`.
 
-**Cost.** Format version 3, 4 bytes per plain batch or block, and one more 4 KiB read per query of an old segment. Until old segments expire, a foreign block after their first stays undetectable.
-
-**Why that stays open.** Runs are padded to blocks. If one block holds a whole run, and is replaced by one with equal offsets, epochs, sizes and timestamps, every file of the directory
-is what the old release would have written for the foreign records. No local check can tell the two apart. Comparing each cold read with a peer would detect it, but needs a third copy to
-decide, and would stop reads while peers are down. Rewriting old segments at the upgrade would give a foreign block a valid trailer.
+**Cost.** Format version 3, 4 bytes per plain batch or block, and one more 4 KiB read per query of an old segment. For a foreign block after the first of an old segment, see [the later fix](bug-foreign-block-in-old-segment.md).

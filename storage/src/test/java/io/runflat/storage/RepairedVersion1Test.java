@@ -16,6 +16,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -24,6 +26,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * offsets 10, 50 and 61: in a segment, in the checkpoint and in the WAL. Each names a producer whose ID is that offset.
  */
 final class RepairedVersion1Test {
+    private static final long FIRST_OFFSET_OF_SECOND_BLOCK = 30;
+
     private final SimulatedStorage storage = new SimulatedStorage(5);
 
     @BeforeEach
@@ -76,24 +80,69 @@ final class RepairedVersion1Test {
 
     /** The second block comes from a segment whose batches have the same offsets, epochs and sizes. */
     @Test
-    @ExpectedToFail(value = "foreign-block-in-old-segment", withExceptions = AssertionError.class)
     void foreignBlockAfterTheFirstIsNotServed() throws IOException {
-        Path segment = storage.listFiles(".log").stream()
+        assertForeignBlockIsNotServed(20, -1);
+    }
+
+    /** The foreign bytes end within a batch, and their timestamps match the index. */
+    @Test
+    void batchesBeforeACutBatchAreNotServed() throws IOException {
+        assertForeignBatchesAreNotServed(0, 2_930, 20, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 1})
+    void foreignBlockThatCutsNoBatchIsNotServed(long timestampShiftMs) throws IOException {
+        assertForeignBlockIsNotServed(FIRST_OFFSET_OF_SECOND_BLOCK, timestampShiftMs);
+    }
+
+    /** Every file is then exactly what version 1 would have written for the foreign records. */
+    @Test
+    @ExpectedToFail(value = "foreign-block-in-old-segment", withExceptions = AssertionError.class)
+    void foreignBlockWithEqualTimestampsThatCutsNoBatchIsNotServed() throws IOException {
+        assertForeignBlockIsNotServed(FIRST_OFFSET_OF_SECOND_BLOCK, 0);
+    }
+
+    /** An earlier release began a repair at the corrupt batch, and not at the index entry before it. */
+    @Test
+    void batchesBeforeAReplacedRangeStayReadable() throws IOException {
+        storage.repairRange(storage.startDirectory().findLog(2), createBatches(35, 41, 200));
+        storage.closeDirectory();
+        storage.fileSystem.corruptByte(findSegmentOfLog2(), 5_200);
+
+        assertThat(storage.readToEnd(storage.startDirectory().findLog(2), 20))
+                .isEqualTo(TestBatch.encodeBatches(createBatches(20, 50, 200)));
+    }
+
+    private Path findSegmentOfLog2() {
+        return storage.listFiles(".log").stream()
                 .filter(file -> file.toString().contains(SimulatedStorage.getPartitionId(2) + "_0_"))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void assertForeignBlockIsNotServed(long firstForeignOffset, long timestampShiftMs) throws IOException {
+        assertForeignBatchesAreNotServed(
+                FileSystem.BLOCK_SIZE, FileSystem.BLOCK_SIZE, firstForeignOffset, timestampShiftMs);
+    }
+
+    /** Overwrites a byte range with that of a segment whose batches differ from {@code firstForeignOffset} on. */
+    private void assertForeignBatchesAreNotServed(
+            int position, int sizeBytes, long firstForeignOffset, long timestampShiftMs) throws IOException {
+        Path segment = findSegmentOfLog2();
         List<TestBatch> batches = createBatches(20, 50, 200);
         String content = new String(DirectoryImage.readFile(storage, segment), ISO_8859_1);
-        for (TestBatch batch : batches) {
-            TestBatch foreignBatch = new TestBatch(1, batch.baseOffset(), 1, 200, batch.timestampMs() - 1, -1, -1);
+        for (TestBatch batch : createBatches(firstForeignOffset, 50, 200)) {
+            TestBatch foreignBatch =
+                    new TestBatch(1, batch.baseOffset(), 1, 200, batch.timestampMs() + timestampShiftMs, -1, 7);
             content = content.replace(
                     new String(batch.toBytes(), ISO_8859_1), new String(foreignBatch.toBytes(), ISO_8859_1));
         }
         try (FileHandle file = storage.fileSystem.openFile(segment, FileSystem.OpenMode.BUFFERED)) {
             file.write(
-                    ByteBuffer.wrap(content.getBytes(ISO_8859_1), FileSystem.BLOCK_SIZE, FileSystem.BLOCK_SIZE)
+                    ByteBuffer.wrap(content.getBytes(ISO_8859_1), position, sizeBytes)
                             .slice(),
-                    FileSystem.BLOCK_SIZE);
+                    position);
         }
 
         PartitionLog log = storage.startDirectory().findLog(2);

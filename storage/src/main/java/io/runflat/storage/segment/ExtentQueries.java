@@ -165,7 +165,8 @@ final class ExtentQueries {
             return (int) Math.min(read.sizeBytes(), segment.batchBytes());
         }
         long remainingBytes = segment.endPosition() - scanner.getNextPosition() + scanner.getBatchBytes();
-        return (int) Math.min(scanner.getWindow().capacity() - scanner.getBatchIndex(), remainingBytes);
+        int windowBytes = scanner.getWindow().capacity() - scanner.getBatchIndex();
+        return (int) Math.min(Math.min(windowBytes, read.sizeBytes()), remainingBytes);
     }
 
     private boolean seekToBatch(long offset, long positionHint) throws IOException {

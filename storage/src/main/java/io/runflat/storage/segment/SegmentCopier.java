@@ -78,7 +78,7 @@ public final class SegmentCopier {
                         new SegmentScanner(context, Extent.coverSegment(segment), NO_EPOCHS, readBuffer, ioBytes)) {
             scanner.seekTo(start.offset(), start.position());
             for (long scannedBytes = 0; scannedBytes < ioBytes && !scanner.isAtEnd(); ) {
-                if (!scanner.nextBatch(true)) {
+                if (!scanner.decodeNextBatch(true)) {
                     return scanner.findEndOfCorruption();
                 }
                 scannedBytes += scanner.getBatchBytes();

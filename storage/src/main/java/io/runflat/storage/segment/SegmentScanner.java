@@ -7,6 +7,7 @@ import io.runflat.common.RecordBatches;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.file.Blocks;
 import io.runflat.storage.io.DirectoryContext;
 import java.io.Closeable;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Iterates over the batches, references and compressed blocks of an extent, and verifies every byte. The batch checksum omits three fields: the base offset
  * must continue the previous batch, the leader epoch must match the epoch history, and a wrong length fails the checksum.
- * A {@link Trailer} shows that the bytes were written for this segment. A missing, short or foreign file looks like corruption. Only {@link #loadBatch} reads a referenced batch or decompresses a block.
+ * A {@link Trailer} shows that the bytes were written for this segment. In a segment without trailers, the index {@link #verifyInterval does}.
+ * A missing, short or foreign file looks like corruption. Only {@link #loadBatch} reads a referenced batch or decompresses a block.
  * The "current batch" of a block is all of its batches.
  */
 final class SegmentScanner implements Closeable {
@@ -37,6 +39,7 @@ final class SegmentScanner implements Closeable {
     /** Null until the header is read, which only a segment without trailers needs. */
     private @Nullable Boolean foreignFile;
 
+    private OffsetRange verifiedInterval = new OffsetRange(0, 0);
     private @Nullable SegmentIndex index;
     private ByteBuf window = Unpooled.EMPTY_BUFFER;
     private long windowPosition;
@@ -203,6 +206,61 @@ final class SegmentScanner implements Closeable {
 
     /** Moves to the next batch. Returns false at the end, at corruption, or where a read is needed but not allowed. */
     boolean nextBatch(boolean allowRead) throws IOException {
+        return !isAtEnd() && (segment.hasTrailers() || verifyInterval(allowRead)) && decodeNextBatch(allowRead);
+    }
+
+    /**
+     * Verifies all batches between the index entries around the next offset. Blocks of another segment cut a batch at one of
+     * their ends, or change the highest timestamp, which the entries record under the segment's ID.
+     */
+    private boolean verifyInterval(boolean allowRead) throws IOException {
+        if (verifiedInterval.containsOffset(nextOffset)) {
+            return true;
+        }
+        if (index == null && !allowRead) {
+            return false;
+        }
+        long offset = nextOffset;
+        long position = nextPosition;
+        IndexEntry start = getIndex().findLastEntry(extent.firstEntry(), entry -> entry.offset() <= offset);
+        IndexEntry end = getIndex().findEntryAbove(offset);
+        long sizeBytes = end.position() - start.position();
+        // Without its entries, an interval could be the whole segment.
+        boolean hasEntries =
+                sizeBytes <= 2L * segment.indexIntervalBytes() + segment.maxBatchBytes() + FileSystem.BLOCK_SIZE;
+        boolean isIntact = !hasEntries || scanInterval(start, end, allowRead);
+        seekTo(offset, position);
+        if (isIntact) {
+            verifiedInterval = new OffsetRange(start.offset(), end.offset());
+        }
+        return isIntact;
+    }
+
+    private boolean scanInterval(IndexEntry start, IndexEntry end, boolean allowRead) throws IOException {
+        if (isForeignFile()) {
+            return false;
+        }
+        // One read for the interval. If the file is short, the scan decides whether the extent needs the rest.
+        boolean _ = loadRange(start.position(), (int) Math.max(1, end.position() - start.position()), allowRead);
+        seekTo(start.offset(), start.position());
+        long maxTimestampMs = Long.MIN_VALUE;
+        boolean hasOriginalBatches = true;
+        while (nextOffset < end.offset() && !isAtEnd()) {
+            if (!decodeNextBatch(allowRead)) {
+                return false;
+            }
+            maxTimestampMs = Math.max(maxTimestampMs, getBatchTimestampMs());
+            // A repair of format version 1 wrote such batches in place of others, and kept the index.
+            hasOriginalBatches &= !isAtPlaceholder() && !(isInline() && RecordBatches.isGap(window, batchIndex));
+        }
+        return !hasOriginalBatches
+                || nextOffset != end.offset()
+                || maxTimestampMs == end.maxTimestampMs()
+                || (maxTimestampMs < end.maxTimestampMs() && start.maxTimestampMs() >= end.maxTimestampMs());
+    }
+
+    /** Like {@link #nextBatch}, but in a segment without trailers only a reference is then known to belong to it. */
+    boolean decodeNextBatch(boolean allowRead) throws IOException {
         if (isAtEnd() || isForeignFile()) {
             return false;
         }
