@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem;
 import io.runflat.storage.OffsetRange;
@@ -61,6 +62,19 @@ class RepairTest {
         second.crash();
         third.crash();
 
+        assertThat(first.readCommitted()).isEqualTo(VALUES);
+    }
+
+    @Test
+    void fullDirectoryIsRepairedWithinItsReserve() throws IOException {
+        first.reduceFreeSpaceToReserve();
+        cluster.waitUntil(() -> first.directory.getHealth() == DirectoryHealth.FULL);
+        corruptSegment(first, 100);
+        cluster.waitUntil(() -> readOffset(first, 0) == ReadStatus.FAILED);
+
+        cluster.waitUntil(() -> findCorruptRange(first) == null);
+
+        assertThat(first.directory.getHealth()).isEqualTo(DirectoryHealth.FULL);
         assertThat(first.readCommitted()).isEqualTo(VALUES);
     }
 

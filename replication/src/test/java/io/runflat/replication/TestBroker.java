@@ -161,6 +161,13 @@ final class TestBroker {
         fileSystem.crashProcess();
     }
 
+    /** Leaves 90% of the reserve, so the directory is full although writes succeed. */
+    void reduceFreeSpaceToReserve() {
+        Path path = directory.getPath();
+        long usedBytes = fileSystem.getTotalBytes(path) - fileSystem.getUsableBytes(path);
+        fileSystem.setCapacityBytes(usedBytes + storageConfig.segments().reservedDiskBytes() * 9 / 10);
+    }
+
     void setDiskStalled(boolean stalled) {
         walLoop.setStalled(stalled);
     }

@@ -128,23 +128,24 @@ final class CompactionPlanner {
         return 2 * MAX_DIRTY_RETENTION_FRACTION * config.retentionBytes() + config.segmentBytes();
     }
 
-    /** Returns whether the log exceeds {@code retention.bytes} by uncompacted bytes that cannot wait for the background budget. */
+    /** Returns whether uncompacted bytes cannot wait for the background budget, because of {@code retention.bytes} or a full directory. */
     static boolean isLagging(ReplicaState replica, ClusterClock clock) {
-        return replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED
+        return (replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED
+                        || replica.getDirectory().getHealth() == DirectoryHealth.FULL)
                 && new CompactionPlanner(replica, clock, new CleanOffsetHistory()).hasLaggingSection();
     }
 
     private boolean hasLaggingSection() {
         return sections.stream()
                 .map(section -> measureBacklog(section, findCleanOffset(section), 0))
-                .anyMatch(backlog -> exceedsRetention(backlog, laggingBytes));
+                .anyMatch(backlog -> exceedsSpaceLimit(backlog, laggingBytes));
     }
 
-    private boolean exceedsRetention(Backlog backlog, double minDirtyBytes) {
-        return retentionBytes != LogConfig.UNLIMITED
+    private boolean exceedsSpaceLimit(Backlog backlog, double minDirtyBytes) {
+        boolean exceedsRetention = retentionBytes != LogConfig.UNLIMITED
                 && backlog.totalBytes() > retentionBytes
-                && backlog.dirtyBytes() > 0
-                && (backlog.dirtyBytes() >= minDirtyBytes || isDirectoryFull);
+                && backlog.dirtyBytes() >= minDirtyBytes;
+        return backlog.dirtyBytes() > 0 && (exceedsRetention || isDirectoryFull);
     }
 
     /** The last record stays, because some clients reach the end of a log only by reading it. */
@@ -156,7 +157,7 @@ final class CompactionPlanner {
         Backlog backlog = measureBacklog(section, cleanOffset, requestedOffset);
         boolean isDue = cleanOffset < requestedOffset
                 || backlog.hasOverdueRange()
-                || exceedsRetention(backlog, MAX_DIRTY_RETENTION_FRACTION * retentionBytes)
+                || exceedsSpaceLimit(backlog, MAX_DIRTY_RETENTION_FRACTION * retentionBytes)
                 || backlog.dirtyBytes() >= policy.minDirtyRatio() * backlog.totalBytes();
         return isDue ? backlog.endOffset() : cleanOffset;
     }

@@ -158,6 +158,13 @@ final class ReplacementWriter implements RangeWriter {
         }
     }
 
+    /** Compaction frees space, and a repair restores a copy that the directory already counted. A backfill can wait. */
+    private boolean mayUseReserve() {
+        return workClass == WorkClass.NEEDED_COMPACTION
+                || state.integrity.corruptRanges.containsOffset(
+                        Math.max(segment.baseOffset(), state.getFirstBatchOffset()));
+    }
+
     /** Runs on the background loop. The other half of the reserve stays for flushes and checkpoints. */
     private boolean fitsIntoReserve(int sizeBytes) throws IOException {
         long usableBytes = services.context()
@@ -176,7 +183,7 @@ final class ReplacementWriter implements RangeWriter {
             }
         });
         boolean isFull = services.context().status().isFull();
-        if (!isWritable() || (isFull && workClass != WorkClass.NEEDED_COMPACTION)) {
+        if (!isWritable() || (isFull && !mayUseReserve())) {
             completion.accept(null);
             return;
         }
