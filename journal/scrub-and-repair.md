@@ -104,8 +104,8 @@ checked those records. Two controllers rebuilt a corrupt log. Controllers probab
 
 A checkpoint started only after about 400 MiB of WAL, so a quiet broker could keep a corrupt frame for months, and a power loss
 would reveal such frames on all brokers at once. Scrubbing those files would need a reader that races with the writer and with
-recycling, and the cure for a finding would be a checkpoint anyway. So a checkpoint is now written every scrub interval. The
-cost: the operator does not learn of the damage.
+recycling, and the cure for a finding would be a checkpoint anyway. So a checkpoint is now written every scrub interval. To
+tell the operator of the damage, such a reader was [added later](bug-wal-corruption-is-not-reported.md).
 
 ## Producer sequences in placeholders
 

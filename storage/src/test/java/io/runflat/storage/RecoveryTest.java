@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.file.FileHandle;
@@ -26,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One test for each row of the recovery decision table that concerns the WAL, the checkpoint or the identity. */
 final class RecoveryTest {
@@ -400,7 +400,6 @@ final class RecoveryTest {
 
     /** A directory can report only the corruption that it has read. */
     @Test
-    @ExpectedToFail(value = "wal-corruption-is-not-reported", withExceptions = AssertionError.class)
     void corruptWalFrameIsReadBeforeACheckpointSupersedesIt() throws IOException {
         StorageConfig.Scrub scrub = new StorageConfig.Scrub(1 << 20, 20_000);
         storage.config = storage.config.withScrub(scrub);
@@ -416,6 +415,32 @@ final class RecoveryTest {
         storage.scheduler.runForMs(2 * scrub.intervalMs());
 
         assertThat(readFiles).contains(walFile);
+    }
+
+    /** The frames fill several files, which checkpoints recycle. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 5_000})
+    void onlyACorruptWalFrameIsReported(int batchBytes) throws IOException {
+        StorageConfig.Scrub scrub = new StorageConfig.Scrub(1 << 20, 1_000);
+        storage.config = storage.config.withScrub(scrub);
+        storage.restartAfterPowerLoss();
+        long initialCount = countWalCorruptions();
+        PartitionLog log = storage.createLog(0);
+        storage.appendCommittedBatches(log, 5_000, batchBytes);
+        storage.scheduler.runForMs(2 * scrub.intervalMs());
+        assertThat(countWalCorruptions()).isEqualTo(initialCount);
+
+        storage.restartAfterPowerLoss();
+        TestBatch batch =
+                storage.appendCommittedBatches(storage.findLog(0), 20, 200).getLast();
+        corruptBatch(batch, ".wal");
+        storage.scheduler.runForMs(2 * scrub.intervalMs());
+
+        assertThat(countWalCorruptions()).isEqualTo(initialCount + 1);
+    }
+
+    private static long countWalCorruptions() {
+        return CodeProbes.getCounts().getOrDefault("storage.wal_corruption", 0L);
     }
 
     private List<TestBatch> writeBatchesAndLosePower(int count) {

@@ -41,6 +41,7 @@ public final class Checkpointer {
     private final BiFunction<WalCursor, SharedFileRange, CheckpointSummary> summaryFactory;
     private final ByteBuffer staging;
     private @Nullable Attempt attempt;
+    private WalCursor lastReplayStart;
     private boolean requested;
     private long lastSizeBytes;
     private long coveredEntryBytes;
@@ -55,6 +56,12 @@ public final class Checkpointer {
         this.stores = stores;
         this.summaryFactory = summaryFactory;
         this.staging = Blocks.allocateBuffer(context.config().segments().ioBytes());
+        this.lastReplayStart = services.walWriter().getCursor();
+    }
+
+    /** Until this process has written a checkpoint, returns the cursor at which its recovery ended. */
+    public WalCursor getLastReplayStart() {
+        return lastReplayStart;
     }
 
     public long getLastSizeBytes() {
@@ -189,6 +196,7 @@ public final class Checkpointer {
                             context.clock().getMonotonicMs() - syncStartMs,
                             fileCount);
                     requested = false;
+                    lastReplayStart = replayStart;
                     coveredEntryBytes = startEntryBytes;
                     services.walFiles().releaseFilesBefore(replayStart);
                 }

@@ -23,6 +23,7 @@ import io.runflat.storage.wal.SharedFileRange;
 import io.runflat.storage.wal.WalCursor;
 import io.runflat.storage.wal.WalFile;
 import io.runflat.storage.wal.WalFilePreparer;
+import io.runflat.storage.wal.WalScrubber;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The lifecycle of an open directory. */
 final class RecoveredDirectory implements DataDirectory {
+    /** The share of the scrub interval after which the WAL is verified. The rest is the time for that. */
+    private static final double WAL_SCRUB_START_SHARE = 0.9;
+
     private final DirectoryServices services;
     private final DirectoryContext context;
     private final List<ShardLogStore> stores;
@@ -50,11 +54,13 @@ final class RecoveredDirectory implements DataDirectory {
     private final WalFilePreparer walFilePreparer;
     private final SharedFilePreparer sharedFilePreparer;
     private final SegmentCopier segmentCopier;
+    private final WalScrubber walScrubber;
     private volatile Identity identity;
     private volatile boolean started;
     private volatile boolean spareSpace;
     private @Nullable CompletableFuture<Void> closed;
     private long lastRewriteMs;
+    private boolean hasStartedWalScrub;
 
     RecoveredDirectory(
             DirectoryServices services,
@@ -83,6 +89,12 @@ final class RecoveredDirectory implements DataDirectory {
         this.sharedFilePreparer =
                 new SharedFilePreparer(context, services.walFiles(), identity.walSalt(), this::recordSharedEndIndex);
         this.segmentCopier = new SegmentCopier(context, services.segmentFiles(), services.segmentWriter());
+        this.walScrubber = new WalScrubber(
+                context,
+                services.walFiles(),
+                services.walWriter(),
+                identity.walSalt(),
+                checkpointer::getLastReplayStart);
     }
 
     @Override
@@ -242,17 +254,31 @@ final class RecoveredDirectory implements DataDirectory {
         quarantine.removeDeletedFiles();
         segmentCopier.collectGarbage();
         maintainWal();
+        scrubWalIfDue();
         rewriteRecoveryFilesIfDue();
     }
 
+    /** Precedes the periodic checkpoint, which would hide that the disk has corrupted a frame. */
+    private void scrubWalIfDue() {
+        long elapsedMs = context.clock().getMonotonicMs() - lastRewriteMs;
+        if (!hasStartedWalScrub
+                && context.config().scrub().isEnabled()
+                && elapsedMs >= WAL_SCRUB_START_SHARE * context.config().scrub().intervalMs()
+                && getHealth() == DirectoryHealth.HEALTHY) {
+            hasStartedWalScrub = true;
+            walScrubber.startPass();
+        }
+    }
+
     /**
-     * Only recovery reads the identity, the checkpoint and the WAL, so their corruption would stay latent until a restart.
+     * Only recovery reads the identity and the checkpoint, so their corruption would stay latent until a restart.
      * A new checkpoint comes from memory, and recovery needs no frame before it.
      */
     private void rewriteRecoveryFilesIfDue() throws IOException {
         long nowMs = context.clock().getMonotonicMs();
         if (nowMs - lastRewriteMs >= context.config().scrub().intervalMs() && getHealth() == DirectoryHealth.HEALTHY) {
             lastRewriteMs = nowMs;
+            hasStartedWalScrub = false;
             checkpointer.requestCheckpoint();
             identity.writeIdentity(context);
         }

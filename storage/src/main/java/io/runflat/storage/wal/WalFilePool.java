@@ -62,6 +62,12 @@ public final class WalFilePool {
                 .orElse(sharedEndIndex);
     }
 
+    /** Returns the file that the writer took after {@code file}, which is live or {@link WalFile#NONE}. */
+    synchronized WalFile getNextLiveFile(WalFile file) {
+        List<WalFile> files = List.copyOf(liveFiles);
+        return files.get(files.indexOf(file) + 1);
+    }
+
     /** The live share of the normal file count, which may exceed 1. */
     public synchronized double getLiveFraction() {
         return (double) liveFiles.size() / normalFileCount;
