@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slow and unreachable brokers, from the peers' probes to the controller's decision. */
 class ImpairmentTest {
@@ -225,21 +224,46 @@ class ImpairmentTest {
 
     /** An unpaced producer fills the replication window of whichever broker leads its partition. */
     @Test
-    @ExpectedToFail(value = "saturated-brokers-demoted-in-turn", withExceptions = AssertionError.class)
     void delayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
         startCluster(3);
+        assertThat(delayReplicationOfLeader(60, 120_000)).hasSizeLessThan(2);
+    }
+
+    @Test
+    void replicationDelayOfASecondBrokerCountsIfItIsHigherOrLater() {
+        startCluster(3);
+        assertThat(delayReplicationOfLeader(60, 30_000)).containsExactly(1);
+        int leaderId = cluster.getPartition(partitionId).leader();
+        assertThat(delayReplicationOfLeader(200, DETECTION_MS)).contains(leaderId);
+
+        cluster.scheduler.runForMs(120_000);
+        assertThat(getImpairments()).isEmpty();
+        assertThat(delayReplicationOfLeader(60, DETECTION_MS)).isNotEmpty();
+    }
+
+    @Test
+    void slowProbesDemoteABrokerDespiteADelayThatMovesWithTheLeadership() {
+        startCluster(3);
+        assertThat(delayReplicationOfLeader(60, 15_000)).containsExactly(1);
+        int leaderId = cluster.getPartition(partitionId).leader();
+        slowDown(leaderId, 40, 0);
+        assertThat(delayReplicationOfLeader(60, DETECTION_MS)).contains(leaderId);
+    }
+
+    /** Returns the brokers that were demoted during {@code durationMs}. */
+    private Set<Integer> delayReplicationOfLeader(long delayMs, long durationMs) {
         Set<Integer> demotedIds = new TreeSet<>();
-        for (long elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 50) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
             var monitor = cluster.getBroker(cluster.getPartition(partitionId).leader())
                     .lifecycle
                     .getPeerMonitor();
             for (int followerId = 1; followerId <= 3; followerId++) {
-                monitor.addReplicationDelay(followerId, TimeUnit.MILLISECONDS.toNanos(60));
+                monitor.addReplicationDelay(followerId, TimeUnit.MILLISECONDS.toNanos(delayMs));
             }
             cluster.scheduler.runForMs(50);
             demotedIds.addAll(getImpairments().keySet());
         }
-        assertThat(demotedIds).hasSizeLessThan(2);
+        return demotedIds;
     }
 
     @Test

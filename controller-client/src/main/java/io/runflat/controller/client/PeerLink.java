@@ -89,7 +89,9 @@ final class PeerLink implements ControllerLink.Listener {
     HealthReport.Peer createReport() {
         Delay measured = replicationDelays.getDelay();
         Delay replication = new Delay(measured.sustainedMs(), 0, measured.maxMeanMs(), 0);
-        return new HealthReport.Peer(peer.id(), probeDelays.getDelay().computeMaximum(replication), isUnreachable());
+        Delay probes = probeDelays.getDelay();
+        Delay roundTrip = probes.computeMaximum(replication);
+        return new HealthReport.Peer(peer.id(), roundTrip, isUnreachable(), roundTrip.equals(probes) ? null : probes);
     }
 
     void sendProbe() {

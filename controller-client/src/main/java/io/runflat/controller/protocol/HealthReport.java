@@ -2,6 +2,7 @@ package io.runflat.controller.protocol;
 
 import io.runflat.common.PartitionId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,17 @@ public record HealthReport(
         @Nullable Long controllerProbeAgeMs) {
     public HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
         this(schedulingDelay, loopUsagePercent, peers, null, null);
+    }
+
+    public HealthReport removeReplicationDelays() {
+        List<Peer> probedPeers = peers.stream()
+                .map(peer -> new Peer(
+                        peer.brokerId(),
+                        Objects.requireNonNullElse(peer.probeRoundTrip(), peer.roundTrip()),
+                        peer.unreachable()))
+                .toList();
+        return new HealthReport(
+                schedulingDelay, loopUsagePercent, probedPeers, stalledPartitions, controllerProbeAgeMs);
     }
 
     public HealthReport addControllerProbeAge(@Nullable Long ageMs) {
@@ -46,5 +58,17 @@ public record HealthReport(
         }
     }
 
-    public record Peer(int brokerId, Delay roundTrip, boolean unreachable) {}
+    /**
+     * @param roundTrip of the probes or of replicated data, whichever is higher
+     * @param probeRoundTrip of the probes alone, or null if that equals {@code roundTrip}
+     */
+    public record Peer(
+            int brokerId,
+            Delay roundTrip,
+            boolean unreachable,
+            @Nullable Delay probeRoundTrip) {
+        public Peer(int brokerId, Delay roundTrip, boolean unreachable) {
+            this(brokerId, roundTrip, unreachable, null);
+        }
+    }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ final class ClusterHealth {
 
     private final Map<Integer, Map<Link, Delay>> linkDelaysByBroker = new HashMap<>();
     private final Delay usualLinkDelay;
+    private @Nullable ClusterHealth probeHealth;
 
     /** An outlier's sustained delay exceeds the usual one by its {@code getMinDelayMs}, or its peaks do by three times that. */
     ClusterHealth(SortedMap<Integer, HealthReport> reports, IntUnaryOperator getMinDelayMs) {
@@ -94,6 +96,16 @@ final class ClusterHealth {
         boolean isOverloaded = report.loopUsagePercent()
                 >= Math.clamp(usualPercent * 3L / 2, BUSY_LOOP_PERCENT, SATURATED_LOOP_PERCENT);
         return isOverloaded ? null : findLinkOutlier(brokerId, report.schedulingDelay());
+    }
+
+    /** Returns whether the broker's probes alone would not make it an outlier. */
+    boolean hasOnlyReplicationDelay(Outlier outlier) {
+        if (probeHealth == null) {
+            SortedMap<Integer, HealthReport> probeReports = new TreeMap<>(reports);
+            probeReports.replaceAll((_, report) -> report.removeReplicationDelays());
+            probeHealth = new ClusterHealth(probeReports, getMinDelayMs);
+        }
+        return probeHealth.findOutlier(outlier.brokerId()) == null;
     }
 
     /** Returns whether the others can take the outlier's load, or its delay is as high as their overload would cause. */

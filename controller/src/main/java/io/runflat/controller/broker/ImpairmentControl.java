@@ -44,6 +44,7 @@ final class ImpairmentControl {
     private final MetadataState state;
     private final IntFunction<BrokerSession> getSession;
     private final Writer writer;
+    private final LoadDelay loadDelay = new LoadDelay();
     private long elapsedMs;
     private long remainingStarvationMs;
 
@@ -68,6 +69,7 @@ final class ImpairmentControl {
         }
         remainingStarvationMs =
                 health.isStarved() ? STARVATION_MEMORY_MS : Math.max(0, remainingStarvationMs - elapsedMs);
+        loadDelay.advanceTime(elapsedMs);
         elapsedMs = 0;
         if (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)) {
             demoteUnreachableBroker(brokers, connectivity);
@@ -128,12 +130,14 @@ final class ImpairmentControl {
                         && getSession.apply(broker.id()).getLiveMs() >= WARM_UP_MS)
                 .map(broker -> health.findOutlier(broker.id()))
                 .filter(Objects::nonNull)
+                .filter(outlier -> !loadDelay.matchOutlier(outlier, health))
                 .filter(outlier -> outlier.isConclusive() && health.isDemotionUseful(outlier))
                 .max(Comparator.comparingInt(Outlier::delayMs))
                 .filter(_ -> countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)
                         || restoreSlowBrokerEarly())
                 .ifPresent(outlier -> {
                     CodeProbes.recordHit("controller.slow_broker_demoted");
+                    loadDelay.recordDemotion(outlier, health);
                     demoteBroker(outlier.brokerId(), outlier.impairment(), outlier.description());
                 });
     }
