@@ -56,6 +56,38 @@ class RetentionTest {
     }
 
     @Test
+    void expiredRecordsStayReadableWhileTooFewReplicasCanCommitTheirDeletion() {
+        expireRecordsWithoutFollowers();
+        assertThat(first.getLog().getStartOffset()).isZero();
+
+        second.fenced = false;
+        third.fenced = false;
+        cluster.network.unblockAllLinks();
+        cluster.publishImage();
+        cluster.waitUntil(() -> first.getPartition().getCommittedLogStartOffset() == 3);
+    }
+
+    @Test
+    void fullDirectoryDeletesExpiredRecordsWithoutACommit() {
+        expireRecordsWithoutFollowers();
+        first.reportedHealth = DirectoryHealth.FULL;
+        cluster.publishImage(1);
+        cluster.scheduler.runForMs(2_000);
+        assertThat(first.getLog().getStartOffset()).isEqualTo(3);
+    }
+
+    private void expireRecordsWithoutFollowers() {
+        configureTopic(Map.of("retention.ms", "10000"));
+        cluster.commitValues(1, 2, 3);
+        cluster.isolate(2);
+        cluster.isolate(3);
+        second.fenced = true;
+        third.fenced = true;
+        cluster.publishImage(1);
+        cluster.scheduler.runForMs(20_000);
+    }
+
+    @Test
     void leaseFromBeforeTheExpiryConfirmsNoDeletion() {
         configureTopic(Map.of("retention.ms", "10000"));
         cluster.commitValues(1, 2, 3);

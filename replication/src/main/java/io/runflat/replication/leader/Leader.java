@@ -5,6 +5,7 @@ import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Checks;
 import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.BrokerInfo;
@@ -176,10 +177,23 @@ public final class Leader implements OutboundStream.Listener {
         changeLogStart(offset, timeoutMs, callback);
     }
 
-    /** The offsets below {@code endOffset} exceed the topic's retention limits. */
+    /**
+     * The offsets below {@code endOffset} exceed the topic's retention limits. Until a deletion commits, they
+     * can be neither read nor reported as deleted. So they stay while too few replicas are in sync, unless one needs the space.
+     */
     public void onRecordsExpired(long endOffset) {
-        expiry.addExpiry(endOffset);
-        tickTask.activate();
+        if (hasEnoughReplicas() || hasBrokerWithFullDirectory()) {
+            expiry.addExpiry(endOffset);
+            tickTask.activate();
+        }
+    }
+
+    private boolean hasBrokerWithFullDirectory() {
+        return replica.getInfo().replicas().stream()
+                .map(shard::findBroker)
+                .filter(Objects::nonNull)
+                .flatMap(broker -> broker.directories().stream())
+                .anyMatch(directory -> directory.health() == DirectoryHealth.FULL);
     }
 
     /** See {@link io.runflat.replication.Partition#getCommittedLogStartOffset}. */
