@@ -5,13 +5,17 @@ idle partition, in a sessionless response with records of other partitions.
 
 **Cause.** `ResultVerifier` confirmed neither result.
 
-**Fix.** It confirms every partition of a full response. In a response without records, a follower reports the end only under a lease from after the request, and only if
-it holds no uncommitted record. Otherwise the high watermark is -1.
+**Fix.** It confirms every partition of a full response. A follower whose result reaches its high watermark asks the leader, which confirms its own leadership and then
+answers with its high watermark. The follower's next lease also counts, if it holds no uncommitted record. Otherwise the high watermark is -1.
 
-**Still open.** A follower's response with records is not confirmed, so its high watermark can be outdated and its records can have just expired. Waiting for the next lease
-would delay each record by up to 200 ms. `FetchTest.followerReportsNoUnconfirmedLogEndWithItsRecords` is expected to fail.
+| Rejected option for a response with records | Reason |
+|---|---|
+| Wait for the next lease | It delays each record by up to 200 ms |
+| Report -1 at once | A consumer at the tail would never learn the high watermark, and so its lag |
 
-**Tests.** `FetchTest`: `followerReportsTheLogEndOnlyAfterALeaseForThatRequest` and `sessionlessResponseWithRecordsConfirmsTheLogEndOfAnIdlePartition`.
+**Tests.** `FetchTest`: `followerReportsTheLogEndOnlyAfterALeaseForThatRequest`, `followerReportsNoUnconfirmedLogEndWithItsRecords` and `sessionlessResponseWithRecordsConfirmsTheLogEndOfAnIdlePartition`.
+`LeadershipConfirmationTest` covers the leader's answer, and the simulator now checks followers too. On real processes, a follower that was cut off reported the outdated end in 3 of 3 trials before, and in none after.
 
-**Cost.** Not measured. An empty response of a follower can take until its next lease. A sessionless response visits each idle partition and waits for its followers, or for the
+**Cost.** Two round trips among the brokers. In one run with all nodes on 3 cores, a follower's fetch of the newest records took a median of 3.2 ms instead of 1.2 ms.
+With a leader of 0.2.0, it waits for the next lease. A sessionless response visits each idle partition and waits for its followers, or for the
 next lease if one is silent or the ISR has fewer than k members.

@@ -13,6 +13,7 @@ batch for memory. That ends the deferral at once, unless a connection whose batc
 |---|---|
 | Defer only after a recent batch | Each stall would move the leaders of idle producers, whose next burst is refused and can be reordered, although nobody waits |
 | Always move when another client waits | It trades a delay, which the promise allows, for a certain reordering |
+| Redirect cold readers to a follower | Followers would have to serve clients without a rack, and not every client follows a preferred replica. Not built |
 | Proxy the batches of all clients, and answer with success | It would keep both promises, but also needs an ordered switch back when the leadership returns. Not built |
 
 **Tests.** `DeferredHandoverTest`.

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FetchTest {
     @AutoClose
@@ -309,12 +308,22 @@ class FetchTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A follower returns records with an unconfirmed log end",
-            withExceptions = AssertionError.class)
     void followerReportsNoUnconfirmedLogEndWithItsRecords() {
         followWithoutLeaseRenewal();
         assertThat(fetchFromRack("a", 0).highWatermark()).isEqualTo(-1);
+    }
+
+    @Test
+    void laterCommitEndsAFollowersWaitForTheConfirmation() {
+        addBatches(0, 10);
+        partition.autoCommit = false;
+        followWithoutLeaseRenewal();
+        client.sendRequest(createFetch(topic, createPosition(0, 0)).setRackId("a"), 11);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        partition.commitBatches();
+        assertThat(client.hasResponseWithin(1)).isTrue();
+        assertThat(receiveResults()).map(PartitionData::highWatermark).containsExactly(2L);
     }
 
     private void followWithoutLeaseRenewal() {

@@ -56,7 +56,10 @@ public interface Partition {
      */
     boolean canServeFollowerReads(String clientRack);
 
-    /** If {@link #canServeFollowerReads}, returns whether the high watermark covers every commit before {@code timeNanos}. */
+    /**
+     * If {@link #canServeFollowerReads}, returns whether the high watermark covers every commit before {@code timeNanos}. If
+     * that is unknown, it asks the leader, and the caller polls.
+     */
     default boolean isFollowerCurrentAt(long timeNanos) {
         return false;
     }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A leader that may have been replaced must not serve reads: its topic may have been deleted and recreated. */
 class LeadershipConfirmationTest {
     private final TestCluster cluster = new TestCluster();
     private final TestBroker leader = cluster.getBroker(1);
+    private final TestBroker follower = cluster.getBroker(2);
 
     @Test
     void replacedLeaderIsNotConfirmedForALaterRequest() {
@@ -27,9 +29,42 @@ class LeadershipConfirmationTest {
         assertThat(confirmLeadershipAfter(laterNanos)).isFalse();
     }
 
+    @Test
+    void leaderConfirmsTheLogEndOfAFollowerWithoutALease() {
+        cluster.commitValues(1, 2);
+        long timeNanos = follower.process.getMonotonicNanos();
+        assertThat(isFollowerCurrentAt(timeNanos)).isFalse();
+        assertThat(isFollowerCurrentAt(timeNanos)).isTrue();
+        assertThat(follower.getPartition().getHighWatermark()).isEqualTo(2);
+
+        assertThat(isFollowerCurrentAt(follower.process.getMonotonicNanos())).isFalse();
+    }
+
+    @Test
+    void replacedLeaderDoesNotConfirmTheLogEndOfItsFollower() {
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.commitIsr(1, 2, 3, 4);
+        cluster.commitValues(1);
+        cluster.electLeader(3, List.of(3, 4), 3, 4);
+        cluster.commitValues(2);
+
+        long timeNanos = follower.process.getMonotonicNanos();
+        for (int attempt = 0; attempt < 50; attempt++) {
+            assertThat(isFollowerCurrentAt(timeNanos)).isFalse();
+        }
+    }
+
+    private boolean isFollowerCurrentAt(long timeNanos) {
+        return pollOnShard(follower, () -> follower.getPartition().isFollowerCurrentAt(timeNanos));
+    }
+
     private boolean confirmLeadershipAfter(long timeNanos) {
+        return pollOnShard(leader, () -> leader.getPartition().confirmLeadershipAfter(timeNanos));
+    }
+
+    private boolean pollOnShard(TestBroker broker, BooleanSupplier condition) {
         AtomicBoolean result = new AtomicBoolean();
-        leader.execute(() -> result.set(leader.getPartition().confirmLeadershipAfter(timeNanos)));
+        broker.execute(() -> result.set(condition.getAsBoolean()));
         cluster.scheduler.runForMs(20);
         return result.get();
     }

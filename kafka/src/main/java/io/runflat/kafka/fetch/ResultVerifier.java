@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last step of a Fetch, which checks its results against the replicas as they are after the wait. It discards records
  * that may no longer be served. A result that reaches the end of a leader's log waits for evidence of that leadership
- * from after the request's arrival, since a lease does not delay an election. A follower's evidence is its next lease,
- * for which only a response without records waits.
+ * from after the request's arrival, since a lease does not delay an election. A follower gets that evidence from its leader,
+ * or with its next lease.
  *
  * <p>Each round visits the shards in turn, and owns the session like the {@link FetchOperation} that it ends.
  */
@@ -140,37 +140,45 @@ final class ResultVerifier {
             if (partition.hasRecords()) {
                 partition.discardRecords();
             }
-        } else if (!readsAsFollower && partition.hasReachedHighWatermark()) {
-            confirmLogEnd(partition, replica);
-        } else if (!hasRecords && partition.hasReachedHighWatermark()) {
-            confirmFollowerLogEnd(partition, replica);
+        } else if (partition.hasReachedHighWatermark()) {
+            if (readsAsFollower) {
+                confirmFollowerLogEnd(partition, replica);
+            } else {
+                confirmLogEnd(partition, replica);
+            }
         }
     }
 
-    /** A ready shard ends the wait, because it may have records for the next request. */
+    /** A high watermark that has passed the result is a lower bound, which needs no confirmation. */
     private void confirmFollowerLogEnd(FetchSessionPartition partition, Partition follower) {
-        if (follower.isFollowerCurrentAt(arrivalNanos)) {
+        if (follower.getHighWatermark() > partition.getReadOffset() || follower.isFollowerCurrentAt(arrivalNanos)) {
             partition.setOffsets(follower.getHighWatermark(), follower.getLogStartOffset());
-        } else if (isLastRound || isAnyShardReady()) {
-            partition.markUnverified();
         } else {
-            hasUnconfirmedResult = true;
+            deferResult(partition, follower);
         }
     }
 
     private void confirmLogEnd(FetchSessionPartition partition, Partition leader) {
-        if (leader.isMarkerCommitted() && leader.confirmLeadershipAfter(arrivalNanos)) {
+        if (!leader.isMarkerCommitted()) {
+            partition.markUnverified();
+        } else if (leader.confirmLeadershipAfter(arrivalNanos)) {
             partition.setOffsets(leader.getHighWatermark(), leader.getCommittedLogStartOffset());
             if (partition.getReadOffset() > leader.getLogEndOffset()) {
                 partition.setError(Errors.OFFSET_OUT_OF_RANGE);
             }
-        } else if (isLastRound || !leader.isMarkerCommitted()) {
+        } else {
+            deferResult(partition, leader);
+        }
+    }
+
+    private void deferResult(FetchSessionPartition partition, Partition replica) {
+        if (isLastRound) {
             CodeProbes.recordHit("kafka.fetch_end_unconfirmed");
             partition.markUnverified();
         } else {
             hasUnconfirmedResult = true;
             hasUnconfirmedActiveResult |=
-                    partition.hasRecords() || partition.getReadOffset() > leader.getLogEndOffset();
+                    partition.hasRecords() || partition.getReadOffset() > replica.getLogEndOffset();
         }
     }
 }

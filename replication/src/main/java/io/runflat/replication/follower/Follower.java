@@ -92,6 +92,12 @@ public final class Follower {
                 && !shard.areReadsStopped();
     }
 
+    /** Without the leader's confirmation, a lease proves that this replica was still in the ISR, and so has every committed record. */
+    public boolean isCurrentAt(long timeNanos) {
+        return (shard.hasLeaseFromAfter(timeNanos) && log.getCommittedOffset() == log.getEndOffset())
+                || (stream != null && stream.confirmLogEndAfter(timeNanos));
+    }
+
     private boolean isReceiving() {
         return stream != null && !stream.isSuspended();
     }

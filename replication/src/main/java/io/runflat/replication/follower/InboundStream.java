@@ -19,6 +19,7 @@ final class InboundStream {
     private final Follower follower;
     private final ReplicaState replica;
     private final Subscription subscription;
+    private final LogEndConfirmation confirmation = new LogEndConfirmation();
 
     private boolean subscriptionSent;
     /** Whether the leader has answered. It drops the reports of a subscription that it has not accepted yet. */
@@ -90,6 +91,23 @@ final class InboundStream {
         follower.onData(this, epoch, highWatermark, batches, index, length);
     }
 
+    /** Returns whether the leader has confirmed that the high watermark covers every commit before {@code timeNanos}. Otherwise asks it to. */
+    boolean confirmLogEndAfter(long timeNanos) {
+        Long highWatermark = confirmation.findHighWatermark(timeNanos);
+        if (highWatermark != null) {
+            return replica.getLog().getCommittedOffset() >= highWatermark;
+        }
+        if (accepted && !confirmation.hasRequest() && receiver.supportsConfirmations()) {
+            confirmation.addRequest();
+            requestReport(true);
+        }
+        return false;
+    }
+
+    void onConfirmation(long highWatermark) {
+        confirmation.recordConfirmation(highWatermark);
+    }
+
     void onSkip(long absentBytes, long startOffset) {
         checkFormat(absentBytes >= 0, "Skip has a negative absentBytes: absentBytes=%s", absentBytes);
         skippedBytes = absentBytes;
@@ -147,6 +165,9 @@ final class InboundStream {
             FollowerMessages.writeSubscribe(message, subscription);
         } else if (accepted) {
             writeReport(message, streamId);
+            if (confirmation.takeRequest(replica.getShard().getLoop().getClock().getMonotonicNanos())) {
+                FollowerMessages.writeConfirmationRequest(message, streamId);
+            }
         }
     }
 

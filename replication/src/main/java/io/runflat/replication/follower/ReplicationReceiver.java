@@ -79,6 +79,10 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         return stream;
     }
 
+    boolean supportsConfirmations() {
+        return connection.getProtocolVersion() >= LeaderMessages.CONFIRMATION_VERSION;
+    }
+
     boolean hasStream(long streamId) {
         return streams.containsKey(streamId);
     }
@@ -237,6 +241,14 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.getFollower().onCompactionOffsets(purgeOffset, cleanOffset);
+        }
+    }
+
+    @Override
+    public void onConfirmation(long streamId, long highWatermark) {
+        InboundStream stream = findReceivingStream(streamId);
+        if (stream != null) {
+            stream.onConfirmation(highWatermark);
         }
     }
 

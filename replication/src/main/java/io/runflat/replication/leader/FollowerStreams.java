@@ -9,6 +9,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's streams to its followers: accepts subscriptions and measures lag. */
@@ -152,6 +153,20 @@ final class FollowerStreams {
             }
         }
         return followed && replica.getInfo().isr().size() >= replica.getInfo().minInsyncReplicas();
+    }
+
+    /** Returns whether a request remains open. {@code retryTask} then runs after the next message of each follower. */
+    boolean answerConfirmationRequests(LongPredicate isConfirmedAfter, Runnable retryTask) {
+        boolean hasOpenRequest = false;
+        for (int index = 0; index < streams.size(); index++) {
+            hasOpenRequest |= streams.get(index).answerConfirmationRequest(isConfirmedAfter);
+        }
+        if (hasOpenRequest) {
+            streams.stream()
+                    .filter(stream -> !stream.isClosed())
+                    .forEach(stream -> stream.getSender().addResponseListener(retryTask));
+        }
+        return hasOpenRequest;
     }
 
     private void updateLag(ReplicaProgress follower, long nowMs) {

@@ -45,6 +45,7 @@ public final class Leader implements OutboundStream.Listener {
     private final Handover handover;
     private final long startTimeMs;
     private final Ticker.Task tickTask;
+    private final Runnable confirmationTask = this::answerConfirmationRequests;
 
     /** The end of the last batch without a producer ID, which a retry would duplicate. */
     private long drainOffset;
@@ -250,6 +251,18 @@ public final class Leader implements OutboundStream.Listener {
     }
 
     @Override
+    public void onConfirmationRequest() {
+        answerConfirmationRequests();
+        tickTask.activate();
+    }
+
+    /** A follower's client needs the same evidence for the end of the log as the leader's. Returns whether a request remains open. */
+    private boolean answerConfirmationRequests() {
+        return streams.answerConfirmationRequests(
+                timeNanos -> markerCommitted && confirmAfter(timeNanos), confirmationTask);
+    }
+
+    @Override
     public void requestTick() {
         tickTask.activate();
     }
@@ -349,7 +362,9 @@ public final class Leader implements OutboundStream.Listener {
             isrPolicy.proposeAdmissions();
         }
         boolean completionPending = isrPolicy.proposeCompletions(handover.isStarted());
+        boolean confirmationPending = answerConfirmationRequests();
         return followersBusy
+                || confirmationPending
                 || completionPending
                 || expiryPending
                 || handover.needsTick()

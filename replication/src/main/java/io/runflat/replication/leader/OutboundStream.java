@@ -15,6 +15,7 @@ import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,8 @@ final class OutboundStream implements ReplicationSender.Stream {
         void onLogStartDurable(ReplicaProgress follower, long startOffset);
 
         void onStreamLost();
+
+        void onConfirmationRequest();
 
         /** A failed read or a changed report needs the leader's next tick. */
         void requestTick();
@@ -55,6 +58,10 @@ final class OutboundStream implements ReplicationSender.Stream {
     /** Whether {@link #snapshotSender} has the snapshot of a skip. */
     private boolean skipping;
 
+    /** When the follower's open request for a confirmed high watermark arrived. */
+    private @Nullable Long confirmationRequestNanos;
+
+    private boolean confirmationDue;
     private boolean queued;
     private boolean closed;
     private @Nullable ConnectionKind nextKind;
@@ -141,6 +148,26 @@ final class OutboundStream implements ReplicationSender.Stream {
     }
 
     @Override
+    public void onConfirmationRequest() {
+        confirmationRequestNanos = replica.getShard().getLoop().getClock().getMonotonicNanos();
+        listener.onConfirmationRequest();
+    }
+
+    /** Answers the open request if {@code isConfirmedAfter} accepts its arrival time. Returns whether it remains open. */
+    boolean answerConfirmationRequest(LongPredicate isConfirmedAfter) {
+        if (closed || confirmationRequestNanos == null) {
+            return false;
+        }
+        if (!isConfirmedAfter.test(confirmationRequestNanos)) {
+            return true;
+        }
+        confirmationRequestNanos = null;
+        confirmationDue = true;
+        scheduleSend(0);
+        return false;
+    }
+
+    @Override
     public void onLost(boolean connectionClosed) {
         closed = true;
         follower.connectionKind = null;
@@ -183,6 +210,11 @@ final class OutboundStream implements ReplicationSender.Stream {
         }
         if (sender.getProtocolVersion() >= LeaderMessages.AWAITED_RETRIES_VERSION) {
             retrySender.writeChanges(message, id);
+        }
+        if (confirmationDue) {
+            confirmationDue = false;
+            CodeProbes.recordHit("replication.follower_log_end_confirmed");
+            LeaderMessages.writeConfirmation(message, id, log.getCommittedOffset());
         }
         if (!writeSnapshotIfNeeded(message)) {
             return;

@@ -15,8 +15,10 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -54,6 +56,8 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
         void onLogStartDurable(long startOffset);
 
+        void onConfirmationRequest();
+
         /** The follower ended the stream, so it is not told. */
         void onLost(boolean connectionClosed);
     }
@@ -75,6 +79,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     private final Map<Long, Subscription> deferredSubscriptions = new LinkedHashMap<>();
 
     private final ArrayDeque<Stream> sendQueue = new ArrayDeque<>();
+    private final Set<Runnable> responseListeners = new LinkedHashSet<>();
 
     /** The latest subscription, which identifies the follower. */
     private @Nullable Subscription lastSubscription;
@@ -150,6 +155,11 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             sendMessage(startMessage(0));
         }
         return false;
+    }
+
+    /** Runs {@code listener} once, after the follower's next message. */
+    void addResponseListener(Runnable listener) {
+        responseListeners.add(listener);
     }
 
     /** Returns the time since the first message that was sent after the follower's last one, or 0. */
@@ -274,6 +284,11 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         lastReceiveMs = shard.getTimeMs();
         firstUnansweredSendMs = NOT_WAITING;
         FollowerMessages.readMessage(message, this);
+        if (!responseListeners.isEmpty()) {
+            List<Runnable> listeners = List.copyOf(responseListeners);
+            responseListeners.clear();
+            listeners.forEach(Runnable::run);
+        }
         scheduleSend();
     }
 
@@ -318,6 +333,14 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         Stream stream = streams.get(streamId);
         if (stream != null) {
             stream.onLogStartDurable(startOffset);
+        }
+    }
+
+    @Override
+    public void onConfirmationRequest(long streamId) {
+        Stream stream = streams.get(streamId);
+        if (stream != null) {
+            stream.onConfirmationRequest();
         }
     }
 

@@ -22,6 +22,8 @@ public final class FollowerMessages {
     /** Since version 2. It has the fields of {@link #REPORT}. */
     private static final byte INCOMPLETE_REPORT = 5;
 
+    private static final byte CONFIRMATION_REQUEST = 6;
+
     public interface Handler {
         /** {@code echoedTimeNanos} is the send time of the oldest leader message that was not answered before. */
         void onHeader(long echoedTimeNanos, int creditBytes);
@@ -37,6 +39,9 @@ public final class FollowerMessages {
         void onLogStartDurable(long streamId, long startOffset);
 
         void onUnsubscribe(long streamId);
+
+        /** Since version 3. Asks for {@link LeaderMessages.Handler#onConfirmation}. At most one request per stream is open. */
+        void onConfirmationRequest(long streamId);
     }
 
     private FollowerMessages() {}
@@ -76,6 +81,10 @@ public final class FollowerMessages {
         Fields.writeEntryHeader(message, UNSUBSCRIBE, streamId);
     }
 
+    public static void writeConfirmationRequest(ByteBuf message, long streamId) {
+        Fields.writeEntryHeader(message, CONFIRMATION_REQUEST, streamId);
+    }
+
     public static void readMessage(ByteBuf message, Handler handler) {
         Fields.requireBytes(message, HEADER_SIZE);
         handler.onHeader(message.readLong(), message.readInt());
@@ -91,6 +100,7 @@ public final class FollowerMessages {
                 case SUBSCRIBE -> handler.onSubscribe(readSubscription(message, streamId));
                 case LOG_START_DURABLE -> handler.onLogStartDurable(streamId, Fields.readLong(message));
                 case UNSUBSCRIBE -> handler.onUnsubscribe(streamId);
+                case CONFIRMATION_REQUEST -> handler.onConfirmationRequest(streamId);
                 default -> throw new MalformedDataException("Unknown follower entry type " + type);
             }
         }

@@ -13,6 +13,7 @@ public final class LeaderMessages {
     public static final int DATA_ENTRY_OVERHEAD = Fields.ENTRY_HEADER_SIZE + Fields.POSITION_SIZE + Integer.BYTES;
 
     public static final int AWAITED_RETRIES_VERSION = 3;
+    public static final int CONFIRMATION_VERSION = 3;
 
     private static final byte DATA = 1;
     private static final byte VERSION_1_SNAPSHOT = 2;
@@ -26,6 +27,7 @@ public final class LeaderMessages {
     private static final byte AWAITED_RETRY = 20;
     private static final byte RETRY_REMOVED = 21;
     private static final byte RETRIES_CLEARED = 22;
+    private static final byte CONFIRMATION = 23;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -60,6 +62,9 @@ public final class LeaderMessages {
 
         /** Since version 3, before a stream's first data. The leader's entries follow in the same message. */
         void onRetriesCleared(long streamId);
+
+        /** Since version 3. {@code highWatermark} covers every commit before the leader received the follower's request. */
+        void onConfirmation(long streamId, long highWatermark);
 
         /** Ends the stream. {@code epochEnd} ends the leader's highest epoch at or below the follower's last one. */
         void onDiverged(long streamId, LogPosition epochEnd);
@@ -130,6 +135,10 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, RETRIES_CLEARED, streamId);
     }
 
+    public static void writeConfirmation(ByteBuf message, long streamId, long highWatermark) {
+        Fields.writeEntryHeader(message, CONFIRMATION, streamId).writeLong(highWatermark);
+    }
+
     public static void writeDiverged(ByteBuf message, long streamId, LogPosition epochEnd) {
         Fields.writePosition(Fields.writeEntryHeader(message, DIVERGED, streamId), epochEnd);
     }
@@ -161,6 +170,7 @@ public final class LeaderMessages {
                 case AWAITED_RETRY -> handler.onAwaitedRetry(streamId, AwaitedRetry.readFrom(message));
                 case RETRY_REMOVED -> handler.onRetryRemoved(streamId, Fields.readLong(message));
                 case RETRIES_CLEARED -> handler.onRetriesCleared(streamId);
+                case CONFIRMATION -> handler.onConfirmation(streamId, Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {
                     Fields.requireBytes(message, Byte.BYTES);

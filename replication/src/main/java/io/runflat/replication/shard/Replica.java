@@ -252,10 +252,9 @@ final class Replica implements Partition, PartitionLog.Listener {
         return follower != null && follower.canServeReads(clientRack);
     }
 
-    /** The lease proves that this replica was still in the ISR, so it has received every committed record. */
     @Override
     public boolean isFollowerCurrentAt(long timeNanos) {
-        return state.getShard().hasLeaseFromAfter(timeNanos) && log.getCommittedOffset() == log.getEndOffset();
+        return follower != null && follower.isCurrentAt(timeNanos);
     }
 
     @Override

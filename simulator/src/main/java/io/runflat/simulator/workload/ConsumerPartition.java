@@ -154,16 +154,15 @@ final class ConsumerPartition {
     }
 
     /**
-     * A leader that reports the end of the log has every earlier commit. A follower learns the high watermark late, and a
+     * A replica that reports the end of the log has every earlier commit. Above the records, a follower may lag. A
      * response with the records of other partitions may repeat it for an idle one.
      */
     private void checkHighWatermark(PartitionData result, boolean mayRepeat) {
         long highWatermark = result.highWatermark();
         checkPromise(
                 highWatermark < 0
-                        || (highWatermark > offset && highWatermark >= minHighWatermark)
+                        || (highWatermark > offset && (highWatermark >= minHighWatermark || consumer.hasRack()))
                         || highWatermark >= committedOffsetAtFetch
-                        || consumer.hasRack()
                         || (mayRepeat && highWatermark == offset && highWatermark == lastHighWatermark),
                 "P2: %s got high watermark %d after offset %d was committed",
                 this,
