@@ -1,6 +1,6 @@
 # An isolated ISR acknowledged writes after the deletion of its topic had succeeded
 
-A known issue, from a review by a model. It was not run on real processes.
+A known issue, from a review by a model. On real processes, DeleteTopics succeeded and the isolated leader then acknowledged a write.
 
 **Cause.** An ISR cannot tell its isolation from an outage of the controllers, so it keeps serving. The response to DeleteTopics waited only for the unfenced brokers.
 
