@@ -8,6 +8,7 @@
 Foreign bytes fail that if they begin or end within a batch, or change that timestamp. The interval then counts as corrupt, and peers repair it.
 
 **Tests.** `RepairedVersion1Test`: `foreignBlockAfterTheFirstIsNotServed`, `batchesBeforeACutBatchAreNotServed`, `foreignBlockThatCutsNoBatchIsNotServed`. `batchesBeforeAReplacedRangeStayReadable` also passed before.
+As a check for false findings, 0.2.0 wrote 484 MB of plain, compressed, large and compacted batches with unordered timestamps. A real broker with the fix served the same records and reported no damage.
 
 **Cost.** Only for old segments, and not measured: each read also loads the index and at least one interval of 128 KiB, and checksums it twice. A corrupt range starts at the index entry before the corrupt batch,
 so up to 128 KiB more is unreadable if no replica has a good copy.

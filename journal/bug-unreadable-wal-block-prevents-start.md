@@ -7,6 +7,6 @@
 **Fix.** `WalRecovery` reads through `BlockReader`. A bad block is an error only where the chain of frames may continue, and the message names its file and position.
 Treating that block as corrupt too was rejected: transient errors on two brokers would then discard acknowledged records for good.
 
-**Test.** `UnreadableWalBlockTest`, which also makes each block of each WAL file unreadable in turn, and requires that nothing is lost.
+**Test.** `UnreadableWalBlockTest`, which also makes each block of each WAL file unreadable in turn, and requires that nothing is lost. It was not repeated on a real device, because the kernel had no device mapper.
 
 **Cost.** None. A directory with an unreadable live frame, checkpoint or identity file still does not open.
