@@ -162,6 +162,31 @@ class RetentionTest {
         assertThat(first.getLog().getSizeBytes()).isLessThanOrEqualTo(25_000L + 2 * 4_096);
     }
 
+    @Test
+    void passThatEndsInsideARangeDoesNotSuspendSizeRetention() {
+        for (TestBroker broker : replicas) {
+            // The map takes 192 keys, so the second pass ends 16 records before the end of the log.
+            broker.keyMapBytes = 5_000;
+            broker.renewsLease = false;
+            broker.crash();
+            broker.start();
+        }
+        cluster.electLeader(1, List.of(1, 2, 3));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "45000",
+                "segment.ms", "30000",
+                "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(2_000);
+        cluster.commitValues(
+                IntStream.range(0, 400).mapToLong(key -> encodeRecord(key, 0)).toArray());
+        cluster.scheduler.runForMs(40_000);
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(first.getLog().getStartOffset()).isBetween(1L, 300L);
+    }
+
     /** The budget applies only beside live traffic. */
     private void writeForSeconds(int durationSeconds) {
         for (int count = 0; count < 50 * durationSeconds; count++) {

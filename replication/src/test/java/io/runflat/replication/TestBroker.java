@@ -61,6 +61,9 @@ final class TestBroker {
     /** Applies from the next start. */
     long maxCatchUpBytes = ReplicaManager.DEFAULT_MAX_CATCH_UP_BYTES;
 
+    /** Applies from the next start. */
+    int keyMapBytes = 1 << 20;
+
     boolean clientsReverseRetries;
     boolean clientsHaveOtherPartitions;
     boolean batchesViolateTopicRules;
@@ -133,7 +136,7 @@ final class TestBroker {
                 maxCatchUpBytes,
                 network.createTransport(process, endpoint),
                 controller,
-                new CompactionWorker(compactionLoop, new TestRecordFilter(), 1 << 20, id),
+                new CompactionWorker(compactionLoop, new TestRecordFilter(), keyMapBytes, id),
                 clusterClock);
         shardLoop.schedulePeriodic(HEARTBEAT_INTERVAL_MS, () -> {
             if (renewsLease) {

@@ -21,8 +21,13 @@ final class CompactionPlanner {
     /** Uncompacted bytes do not count for {@code retention.bytes}, so a log above that limit keeps them below this fraction of it. */
     static final double MAX_DIRTY_RETENTION_FRACTION = 0.25;
 
-    /** The ranges of a section that a pass may rewrite, of which those from the clean offset to {@code endOffset} are dirty. */
-    private record Backlog(long endOffset, double dirtyBytes, double totalBytes, boolean hasOverdueRange) {}
+    /**
+     * The ranges of a section that a pass may rewrite, of which those from the clean offset to {@code endOffset} are dirty.
+     *
+     * @param dirtyRangeBytes the size of the ranges with any dirty offset, which {@code retention.bytes} omits entirely
+     */
+    private record Backlog(
+            long endOffset, double dirtyBytes, long dirtyRangeBytes, double totalBytes, boolean hasOverdueRange) {}
 
     private final PartitionLog log;
     private final CleanupPolicy policy;
@@ -144,7 +149,7 @@ final class CompactionPlanner {
     private boolean exceedsSpaceLimit(Backlog backlog, double minDirtyBytes) {
         boolean exceedsRetention = retentionBytes != LogConfig.UNLIMITED
                 && backlog.totalBytes() > retentionBytes
-                && backlog.dirtyBytes() >= minDirtyBytes;
+                && backlog.dirtyRangeBytes() >= minDirtyBytes;
         return backlog.dirtyBytes() > 0 && (exceedsRetention || isDirectoryFull);
     }
 
@@ -167,6 +172,7 @@ final class CompactionPlanner {
         long endOffset = cleanOffset;
         double totalBytes = 0;
         double dirtyBytes = 0;
+        long dirtyRangeBytes = 0;
         for (HeldRange held : section) {
             OffsetRange range = held.range();
             if (range.endOffset() > cleanOffset) {
@@ -182,11 +188,12 @@ final class CompactionPlanner {
                 dirtyBytes += (double) held.sizeBytes()
                         * (range.endOffset() - Math.max(cleanOffset, range.startOffset()))
                         / (range.endOffset() - range.startOffset());
+                dirtyRangeBytes += held.sizeBytes();
                 endOffset = range.endOffset();
             }
             totalBytes += (double) held.sizeBytes();
         }
-        return new Backlog(endOffset, dirtyBytes, totalBytes, isOverdue);
+        return new Backlog(endOffset, dirtyBytes, dirtyRangeBytes, totalBytes, isOverdue);
     }
 
     private boolean isOlderThan(HeldRange held, long ageMs) {
