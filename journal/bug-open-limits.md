@@ -12,8 +12,7 @@ The other [known issues](../README.md#known-issues) have entries of their own.
 | A lost range leaves all groups of an offsets partition without a coordinator | `SnapshotTest` | The coordinator cannot know which groups the range contained. A group that looks new may have had members or offsets in it, so any answer could be wrong |
 | No offset is fetched while writes are refused, if a new leader has entries above its high watermark | `FailoverTest` | It [cannot tell whether they were acknowledged](bug-offset-fetch-waits-for-marker.md) |
 | A fetch of expired offsets waits while nothing commits | `LogStartTest` | An election could undo a reported deletion |
-| A checkpoint supersedes a corrupt WAL frame without a report | `RecoveryTest` | Only recovery [reads the WAL](scrub-and-repair.md#wal-and-checkpoint) |
-| A segment of format 1 or 2 serves a foreign block after its first | `RepairedVersion1Test` | Nothing in that block names its segment |
+| A segment of format 1 or 2 serves a foreign block that cuts no batch and matches its index | `RepairedVersion1Test` | [No local check can tell](bug-foreign-block-in-old-segment.md) |
 | Two stalled disks delay all partitions of a producer without idempotence | `StalledPartitionTest` | Responses keep the request order, and an early error would cause duplicates |
 | An expired producer whose last batch is not found is refused twice | `LateRetryTest` | The refusals detect a batch that overtook its predecessor |
 | A follower exceeds `group.memory.bytes` | `MemoryLimitTest` | A refusal would cost the partition a copy. A follower that unloads its groups must load them when it is elected, and meanwhile admits more of its own |

@@ -148,7 +148,7 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 
 | Relaxation | State in 0.3.0 |
 |---|---|
-| The simulator accepted a replaced leader's own high watermark | Restored for leaders. Consumers with a rack stay exempt, since a follower's response with records is unconfirmed, which is a [known issue](bug-follower-reports-outdated-log-end.md) |
+| The simulator accepted a replaced leader's own high watermark | Restored, also for [followers](bug-follower-reports-outdated-log-end.md) |
 | It accepted a sequence error for an old retry whose original was deleted | Restored. No such error occurred in 500 seeds each of `TIME_RETENTION` and `RETENTION_CHANGES`. The case is rare, so that is weak evidence |
 | Its order check exempted refusals for a new topic | Restored. 1,500 seeds of `HANDOVERS` pass |
 | It exempts librdkafka's batches in flight at a leader change, and checks the order of retries only in `HANDOVERS`, after start-up | Stays. The first is inside the client. Other faults break connections, and [those retries are still reversed](bug-reversed-retries.md) |
