@@ -15,7 +15,14 @@ its predecessors have returned, as it does for a sequence gap.
 
 **Tests.** `RetryOrderTest` and `ProduceTest.refusesReversedRetriesAfterAnUnknownTopicAppears`.
 
-**Cost.** An early retry delays its connection's responses by up to 100 ms, and can use two more of the client's `retries` per missing predecessor.
+**Cost.** An early retry delays its connection's responses by up to 100 ms, and is refused for 2 s and two more attempts if the client has abandoned a predecessor.
+
+**Three bugs of that fix,** found by a tester (a model) with the Java producer. The retry of a batch that had failed after its append counted as a new batch,
+which discarded the order (`retryOfAnAppendedBatchIsNoEvidenceOfAbandonment`). And a retry waited until the permanent error of its predecessor was written, which
+follows its own response, so the connection hung (`retryDoesNotWaitForAPredecessorThatIsRefusedPermanently`). That error now removes the entry, and the wait ends
+with the batch's timeout. With those two fixed, the tester's script still showed 13 reorderings in 12 outages: a batch with a short backoff made its three attempts
+while its predecessor was in a long one (`retryDoesNotPassAPredecessorWhoseBackoffHasNotEnded`). Attempts now count only from 2 s after the predecessor's refusal, which
+`retriesPassAnAbandonedBatchInOrder` therefore waits for. The script then showed none in 16 outages. Each new test fails without its change.
 
 **Open.** The order belongs to the connection, so retries on another one are still reversed (`RetryOrderTest.retriesOnAnotherConnectionKeepTheirOrder`,
 expected to fail). A new batch that arrives over 50 ms after the refusal was written passes the retries.

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,18 +125,28 @@ public final class RefusalHistory {
 
     /** Records that the batch was appended or is a duplicate. */
     public void recordAcceptance(PartitionId partitionId, BatchIdentity batch) {
-        RetryOrder order = batch.isIdempotent() ? null : findRetryOrder(partitionId);
-        if (order != null && order.containsBatch(batch.checksum())) {
-            removeRetryOrder(partitionId);
-            order.recordAcceptance(batch.checksum());
-            if (order.getBatchCount() > 0) {
-                putRetryOrder(partitionId, order);
-            }
-        }
+        removeOrderedBatch(partitionId, batch, RetryOrder::recordAcceptance);
         if (!refusals.isEmpty()) {
             refusals.remove(new Key(partitionId, batch.producerId()));
         }
         reportCount();
+    }
+
+    /** Records an error after which the client does not retry the batch. */
+    public void recordPermanentError(PartitionId partitionId, BatchIdentity batch) {
+        removeOrderedBatch(partitionId, batch, RetryOrder::recordPermanentError);
+        reportCount();
+    }
+
+    private void removeOrderedBatch(PartitionId partitionId, BatchIdentity batch, ObjIntConsumer<RetryOrder> removal) {
+        RetryOrder order = batch.isIdempotent() ? null : findRetryOrder(partitionId);
+        if (order != null && order.containsBatch(batch.checksum())) {
+            removeRetryOrder(partitionId);
+            removal.accept(order, batch.checksum());
+            if (order.getBatchCount() > 0) {
+                putRetryOrder(partitionId, order);
+            }
+        }
     }
 
     /**

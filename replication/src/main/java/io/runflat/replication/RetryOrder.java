@@ -27,7 +27,7 @@ public final class RetryOrder {
             this.responseTimeMs = responseTimeMs;
         }
 
-        /** A permanent error is recorded only as a response time. */
+        /** The result of a forwarded batch is recorded only as a response time. */
         boolean isHeld() {
             return hasReturned && responseTimeMs.getAsLong() == Long.MAX_VALUE;
         }
@@ -63,10 +63,17 @@ public final class RetryOrder {
         }
     }
 
-    /** Records that a retry was refused only because an earlier batch had not returned. */
-    public void recordOvertake(int checksum) {
+    /**
+     * Records that a retry was refused only because an earlier batch had not returned. That suggests abandonment only once the
+     * backoffs of the missing batches have ended, which grow with their own attempts.
+     */
+    public void recordOvertake(int checksum, long arrivalTimeMs) {
         int index = findIndex(checksum);
-        if (index < entries.size()) {
+        if (index < entries.size()
+                && entries.subList(0, index).stream()
+                        .allMatch(entry -> entry.isHeld()
+                                || entry.responseTimeMs.getAsLong()
+                                        <= arrivalTimeMs - RefusalHistory.RETRY_TIMEOUT_MS)) {
             entries.get(index).overtakeCount++;
         }
     }
@@ -77,6 +84,14 @@ public final class RetryOrder {
             entries.remove(index);
             entries.subList(0, index).removeIf(entry -> !entry.isHeld());
             entries.forEach(entry -> entry.overtakeCount = 0);
+        }
+    }
+
+    /** The client will not retry this batch, but may still retry earlier ones. */
+    void recordPermanentError(int checksum) {
+        int index = findIndex(checksum);
+        if (index < entries.size()) {
+            entries.remove(index);
         }
     }
 

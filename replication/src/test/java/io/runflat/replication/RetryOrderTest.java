@@ -63,8 +63,20 @@ class RetryOrderTest {
     }
 
     @Test
+    void retryDoesNotPassAPredecessorWhoseBackoffHasNotEnded() {
+        restoreIsr();
+        for (int attempt = 0; attempt < 2 * AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
+            assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
+        }
+        sendBatches(3, 2, 1);
+
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
     void retriesPassAnAbandonedBatchInOrder() {
         restoreIsr();
+        cluster.scheduler.runForMs(RefusalHistory.RETRY_TIMEOUT_MS);
         for (int attempt = 1; attempt < AdmissionRules.REQUIRED_ATTEMPT_COUNT; attempt++) {
             assertThat(sendBatches(3)).containsOnly(PartitionError.EARLIER_BATCH_REFUSED);
         }
@@ -86,6 +98,39 @@ class RetryOrderTest {
         restoreIsr();
 
         assertThat(sendBatches(4, 5)).containsOnly(PartitionError.NONE);
+    }
+
+    /** The response to batch 1 follows that to batch 2, so batch 2 cannot wait until it is written. */
+    @Test
+    void retryDoesNotWaitForAPredecessorThatIsRefusedPermanently() {
+        restoreIsr();
+        leader.writesResponsesInOrder = true;
+        AppendResult second = leader.appendBatch(batches.get(2L).copy(), connectionId);
+        cluster.scheduler.runForMs(5);
+        leader.forbiddenBatch = batches.get(1L).copy();
+        AppendResult first = leader.appendBatch(leader.forbiddenBatch, connectionId);
+        cluster.scheduler.runForMs(500);
+
+        assertThat(first.error).isEqualTo(PartitionError.TOPIC_RULE_VIOLATED);
+        assertThat(second.error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void retryOfAnAppendedBatchIsNoEvidenceOfAbandonment() {
+        restoreIsr();
+        sendBatches(1, 2, 3);
+        List.of(2, 3).forEach(brokerId -> cluster.getBroker(brokerId).setDiskStalled(true));
+        batches.put(4L, leader.createBatch(4, RecordBatches.NO_PRODUCER_ID, -1, -1));
+        AppendResult appended = leader.appendBatch(batches.get(4L).copy(), connectionId);
+        cluster.scheduler.runForMs(10);
+        cluster.commitIsr(1);
+        assertThat(cluster.waitForResult(appended).error).isEqualTo(PartitionError.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
+        assertThat(sendBatches(5, 6)).containsOnly(PartitionError.NOT_ENOUGH_REPLICAS);
+        List.of(2, 3).forEach(brokerId -> cluster.getBroker(brokerId).setDiskStalled(false));
+        restoreIsr();
+
+        assertThat(sendBatches(6, 4, 5)).containsOnly(PartitionError.NONE);
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
     }
 
     @Test

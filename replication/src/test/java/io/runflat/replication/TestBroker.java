@@ -67,6 +67,13 @@ final class TestBroker {
     boolean clientsReverseRetries;
     boolean clientsHaveOtherPartitions;
     boolean batchesViolateTopicRules;
+    ByteBuf forbiddenBatch;
+
+    /** Whether the response to the last append counts as written only once all earlier appends have completed. */
+    boolean writesResponsesInOrder;
+
+    private int incompleteAppendCount;
+    private AppendResult lastResult;
     List<PartitionId> reportedDamage;
     DirectoryHealth reportedHealth = DirectoryHealth.HEALTHY;
 
@@ -259,10 +266,13 @@ final class TestBroker {
     AppendResult appendBatch(ByteBuf batch, long connectionId) {
         AppendResult result = new AppendResult();
         long[] responseTimeMs = {Long.MAX_VALUE};
+        incompleteAppendCount++;
+        lastResult = result;
         execute(() -> getPartition().append(batch, 0, BATCH_SIZE, 30_000, new AppendCallback() {
             @Override
             public void onAppendComplete(PartitionError error, long baseOffset) {
                 responseTimeMs[0] = shardLoop.getClock().getMonotonicMs();
+                incompleteAppendCount--;
                 result.error = error;
                 result.baseOffset = baseOffset;
             }
@@ -284,7 +294,7 @@ final class TestBroker {
 
             @Override
             public boolean violatesTopicRules() {
-                return batchesViolateTopicRules;
+                return batchesViolateTopicRules || batch.equals(forbiddenBatch);
             }
 
             @Override
@@ -297,7 +307,9 @@ final class TestBroker {
                                 shardLoop.getClock().getMonotonicMs(),
                                 30_000,
                                 manager.getImage().version(),
-                                () -> responseTimeMs[0],
+                                () -> writesResponsesInOrder && result == lastResult && incompleteAppendCount > 0
+                                        ? Long.MAX_VALUE
+                                        : responseTimeMs[0],
                                 clientsReverseRetries);
             }
         }));

@@ -264,7 +264,10 @@ public final class AdmissionRules {
                 return new Reject(PartitionError.EARLIER_BATCH_REFUSED);
             }
         }
-        return order.hasHeldPredecessor(checksum) ? Wait.PREDECESSOR : null;
+        if (!order.hasHeldPredecessor(checksum)) {
+            return null;
+        }
+        return canWait(batch, LONG_WAIT_MS) ? Wait.PREDECESSOR : new Reject(PartitionError.EARLIER_BATCH_REFUSED);
     }
 
     private boolean canWait(IncomingBatch batch, long limitMs) {

@@ -62,7 +62,11 @@ public final class AppendAdmission {
     public void submitBatch(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         long nowMs = replica.getShard().getTimeMs();
         IncomingBatch batch = new IncomingBatch(replica.getId(), source, index, length, timeoutMs, callback, nowMs);
-        batch.recordArrival();
+        // The retry of an appended batch is not in the retry order, and is no new batch either.
+        if (batch.findRetryOrder() != null
+                && replica.getAwaitedRetries().findOriginal(batch.identity.checksum(), source, index, 0) == null) {
+            batch.recordArrival();
+        }
         if (passRunning) {
             batch.copyBytes();
             undecided.add(batch);

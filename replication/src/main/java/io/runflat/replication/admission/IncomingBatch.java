@@ -120,12 +120,14 @@ final class IncomingBatch implements AppendCallback {
 
     void rejectBatch(PartitionError error, int leaderEpoch) {
         RetryOrder order = findRetryOrder();
-        if (order != null && error == PartitionError.EARLIER_BATCH_REFUSED) {
-            order.recordOvertake(identity.checksum());
+        if (origin != null && order != null && error == PartitionError.EARLIER_BATCH_REFUSED) {
+            order.recordOvertake(identity.checksum(), origin.arrivalTimeMs());
         }
-        if (origin != null
-                && error != PartitionError.INVALID_PRODUCER_EPOCH
-                && error != PartitionError.TOPIC_RULE_VIOLATED) {
+        boolean isPermanent =
+                error == PartitionError.INVALID_PRODUCER_EPOCH || error == PartitionError.TOPIC_RULE_VIOLATED;
+        if (origin != null && isPermanent) {
+            origin.refusals().recordPermanentError(partitionId, identity);
+        } else if (origin != null) {
             origin.refusals().recordRefusal(partitionId, identity, leaderEpoch, origin);
         }
         callback.onAppendComplete(error, -1);
