@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -56,7 +57,7 @@ class LostReplicaIT {
         clients.produceValues(
                 TOPIC,
                 IntStream.range(0, 1_024)
-                        .mapToObj(offset -> offset + "-".repeat(8_192))
+                        .mapToObj(offset -> offset + CheckedTopic.createRandomText(offset, 8_192))
                         .toList(),
                 Map.of("batch.size", 512 * 1024));
         alterThrottle(new AlterConfigOp(new ConfigEntry(RATE_SETTING, "1000"), AlterConfigOp.OpType.SET));
@@ -135,7 +136,10 @@ class LostReplicaIT {
                 new ByteArraySerializer(),
                 new ByteArraySerializer())) {
             for (int index = 0; index < 96; index++) {
-                producer.send(new ProducerRecord<>(TOPIC, index % 8, null, new byte[512 * 1024]))
+                // The throttle counts stored bytes, so a compressible log would fit in its first burst.
+                byte[] value = new byte[512 * 1024];
+                new SplittableRandom(index).nextBytes(value);
+                producer.send(new ProducerRecord<>(TOPIC, index % 8, null, value))
                         .get();
             }
         }
