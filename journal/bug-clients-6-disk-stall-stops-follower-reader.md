@@ -12,4 +12,4 @@ another leader epoch. A former leader does the same, so a client that prefers it
 
 **Rejected.** `OFFSET_OUT_OF_RANGE` resets KafkaJS 2.2.4 even from a follower. Listing the follower as offline does not move it either: it looks for the leader's ID in that list.
 
-**Cost.** None known.
+**Cost.** It [stopped KafkaJS](bug-redirect-stops-kafkajs.md) after some leader changes.

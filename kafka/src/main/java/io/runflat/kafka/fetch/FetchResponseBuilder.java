@@ -118,16 +118,8 @@ final class FetchResponseBuilder {
         if (!clientRack.isEmpty()) {
             // After an error from a follower, librdkafka 2.14 moves the partition back to the old leader. A hint in the
             // same response races with that move and can leave the partition there until the next election.
-            // A preferred replica moves a client off the follower. KafkaJS, librdkafka 2.0 and Java 3.2 stay there
-            // after
-            // the error, and only librdkafka reads the preferred replica of a result that has one.
-            int clientEpoch = partition.getPosition().currentLeaderEpoch();
-            if (hint != null
-                    && (clientEpoch < 0 || clientEpoch == hint.leaderEpoch())
-                    && data.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
-                    && hint.leader().id() != brokerId) {
-                data.setErrorCode(Errors.NONE.code())
-                        .setPreferredReadReplica(hint.leader().id());
+            if (hint != null && data.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()) {
+                redirectToLeader(partition, data, hint);
             }
             return;
         }
@@ -145,6 +137,27 @@ final class FetchResponseBuilder {
                             .setHost(leader.host())
                             .setPort(leader.port())
                             .setRack(leader.rack()));
+        }
+    }
+
+    /**
+     * Replaces the error with a preferred replica. KafkaJS, librdkafka 2.0 and Java 3.2 stay with their preferred replica after the
+     * error, and only librdkafka reads the preferred replica of a result that has one.
+     *
+     * <p>KafkaJS, which sends no leader epoch, keeps a preferred replica for 5 minutes even if that broker is dead or unknown to it. So it
+     * gets one only in place of another. Otherwise the error makes it refresh its metadata.
+     */
+    private void redirectToLeader(FetchSessionPartition partition, PartitionData data, LeaderHint hint) {
+        int clientEpoch = partition.getPosition().currentLeaderEpoch();
+        if ((clientEpoch >= 0 && clientEpoch != hint.leaderEpoch())
+                || hint.leader().id() == brokerId) {
+            return;
+        }
+        if (clientEpoch >= 0 || partition.isPreferredByClient()) {
+            data.setErrorCode(Errors.NONE.code())
+                    .setPreferredReadReplica(hint.leader().id());
+        } else {
+            partition.recordRefusal();
         }
     }
 }

@@ -42,6 +42,11 @@ final class FetchSessionPartition {
     /** The last of the gaps that start at the fetch offset. It outlasts a request while the client repeats that offset. */
     private @Nullable Gap leadingGap;
 
+    private boolean wasReadAsFollower;
+
+    /** Whether the client got NOT_LEADER_OR_FOLLOWER since this broker last served it as the leader. */
+    private boolean wasRefused;
+
     /** {@code partitionId} is null if the partition does not exist or the client may not read it. */
     FetchSessionPartition(TopicReference topic, @Nullable PartitionId partitionId, FetchPartition position) {
         this.topic = topic;
@@ -107,6 +112,23 @@ final class FetchSessionPartition {
             readOffset = position.fetchOffset();
             visitedPartitions.add(this);
         }
+    }
+
+    void recordLeaderRead() {
+        wasRefused = false;
+    }
+
+    void recordFollowerRead() {
+        wasReadAsFollower = true;
+    }
+
+    void recordRefusal() {
+        wasRefused = true;
+    }
+
+    /** Returns whether the client has shown that it has this broker as its preferred replica, whatever its metadata says. */
+    boolean isPreferredByClient() {
+        return wasReadAsFollower || wasRefused;
     }
 
     long getReadOffset() {

@@ -65,6 +65,7 @@ final class PartitionReader implements BatchSink {
             partition.markUnverified();
             return Result.COMPLETE;
         }
+        partition.recordLeaderRead();
         // Before the marker commits, the high watermark may be too low, and clients would take it for the end.
         boolean markerCommitted = replica.isMarkerCommitted();
         long startOffset = replica.getCommittedLogStartOffset();
@@ -129,6 +130,7 @@ final class PartitionReader implements BatchSink {
      */
     private Result readAsFollower(
             FetchSessionPartition partition, Partition replica, int responseLimitBytes, boolean allowsOversize) {
+        partition.recordFollowerRead();
         long offset = partition.getReadOffset();
         if (partition.getPosition().fetchOffset() < replica.getLogStartOffset()
                 || offset > replica.getLogEndOffset()
