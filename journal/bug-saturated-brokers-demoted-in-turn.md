@@ -13,4 +13,4 @@ until none has had it for 10 s. Ignoring the replication delay was rejected, bec
 
 **Cost.** A second broker with a similar replication delay and fast probes is not demoted if its fault starts within 10 s of the first demotion.
 
-**Limit.** The first demotion still happens. A load that also delays the probes is not recognized.
+**Still open.** The first demotion still happens (`delayThatMovesWithTheLeadershipDemotesNoBroker`, expected to fail). A load that also delays the probes is not recognized.

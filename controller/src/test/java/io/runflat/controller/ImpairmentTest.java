@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slow and unreachable brokers, from the peers' probes to the controller's decision. */
 class ImpairmentTest {
@@ -227,6 +228,13 @@ class ImpairmentTest {
     void delayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
         startCluster(3);
         assertThat(delayReplicationOfLeader(60, 120_000)).hasSizeLessThan(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "saturated-leader-demoted-once", withExceptions = AssertionError.class)
+    void delayThatMovesWithTheLeadershipDemotesNoBroker() {
+        startCluster(3);
+        assertThat(delayReplicationOfLeader(60, 30_000)).isEmpty();
     }
 
     @Test
