@@ -173,6 +173,10 @@ final class ActiveController {
         return isSessionRenewed;
     }
 
+    void handleRefusedBroker(int brokerId) {
+        recoveries.addRefusedBroker(brokerId);
+    }
+
     void handleDisconnect(int brokerId) {
         brokers.probeBroker(brokerId);
     }
@@ -370,6 +374,7 @@ final class ActiveController {
                 brokers.describeSessions(),
                 config.placementWidth(),
                 writer.getMatchIndexes(),
-                findStalledPartitions());
+                findStalledPartitions(),
+                recoveries.findSearchAwaitedBrokers());
     }
 }

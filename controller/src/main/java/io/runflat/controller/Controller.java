@@ -142,6 +142,9 @@ public final class Controller {
                     ? grantLease(heartbeat)
                     : status;
         }
+        if (refusal != null && active != null && heartbeat.history() != null) {
+            active.handleRefusedBroker(heartbeat.history().brokerId());
+        }
         return status.addHistoryRefusal(refusal);
     }
 

@@ -6,12 +6,16 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.log.MetadataLog;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.CreatePartitionsRequest;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.metadata.AwaitedReplicas;
+import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.PartitionInfo;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +34,7 @@ class LogSearchTest {
         backup.committed.addAll(cluster.log.committed);
         backup.electLeader(MetadataLog.NO_LEADER);
         IntStream.rangeClosed(1, 4).forEach(id -> cluster.getBroker(id).process.crash());
-        cluster.acceptedLossVersion = 1_000;
+        cluster.acceptedLossVersion = cluster.getImage().version() + 1_000;
         cluster.restartControllers(backup, TestCluster.CLUSTER_ID);
         IntStream.rangeClosed(1, 4).forEach(cluster::restartBroker);
     }
@@ -148,6 +152,97 @@ class LogSearchTest {
                 .isEqualTo(3);
     }
 
+    /** Broker 1 stopped before broker 6 registered, so only broker 5 knows it. */
+    @Test
+    void waitsForEveryBrokerThatAReportingBrokerKnows() {
+        restartWithKnownBrokers(1, 1, 2, 3, 4, 5);
+        cluster.restartBroker(1);
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        reportLog(partitionId, 2, new LogPosition(0, 5));
+        completeSearch(1, 2, 3, 4);
+        assertThat(queryAwaitedBrokers()).containsExactly(5);
+
+        TestDirectory directory = cluster.createDirectory();
+        directory.knownBrokerIds = List.of(1, 2, 3, 4, 5, 6);
+        cluster.waitUntil(cluster.startBroker(5, directory).serving::isDone, 5_000);
+        completeSearch(5);
+        assertThat(queryAwaitedBrokers()).containsExactly(6);
+
+        cluster.waitUntil(cluster.startBroker(6, cluster.createDirectory()).serving::isDone, 5_000);
+        reportLog(partitionId, 6, new LogPosition(2, 100));
+        completeSearch(6);
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(6);
+    }
+
+    @Test
+    void waitsForABrokerThatIsRefusedAboveTheAcceptedVersion() {
+        TestDirectory directory = cluster.createDirectory();
+        directory.formationId = cluster.getImage().formationId();
+        directory.metadataVersion = 2_000;
+        TestBroker refused = cluster.startBroker(5, directory);
+        cluster.waitUntil(() -> !refused.fatalErrors.isEmpty(), 10_000);
+
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        reportLog(partitionId, 2, new LogPosition(0, 5));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).recovering()).isTrue();
+        assertThat(queryAwaitedBrokers()).containsExactly(5);
+    }
+
+    @Test
+    void unregisteredBrokerStaysKnownWhileASearchMayNeedIt() {
+        restartWithKnownBrokers(1, 1, 2, 3, 4, 5);
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        var target = new ElectLeadersRequest.Target(
+                partitionId, cluster.getPartition(partitionId).leaderEpoch());
+        cluster.send(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, List.of(target), false));
+        cluster.scheduler.runForMs(1_000);
+        assertThat(cluster.getBroker(1).directory.knownBrokerIds).containsExactly(1, 2, 3, 4, 5);
+
+        stopRetainingLogs();
+        assertThat(cluster.getBroker(1).directory.knownBrokerIds).containsExactly(1, 2, 3, 4);
+    }
+
+    @Test
+    void unregisteredBrokerStaysKnownIfTheSettingIsRemovedDuringASearch() {
+        restartWithKnownBrokers(1, 1, 2, 3, 4, 5);
+        stopRetainingLogs();
+        assertThat(cluster.getBroker(1).directory.knownBrokerIds).containsExactly(1, 2, 3, 4, 5);
+    }
+
+    /** The lost entries completed a move, so the four recorded replicas have only two logs. */
+    @Test
+    void moveInTheSurvivingMetadataRequiresNoFurtherLogs() {
+        PartitionId movedId = cluster.createPartition("moved", 1, 2);
+        cluster.send(new AlterReassignmentsRequest(
+                List.of(new AlterReassignmentsRequest.Reassignment(movedId, List.of(3, 4))), true));
+        cluster.changeIsr(movedId, 1, 2, 3, 4);
+        acceptLoss();
+
+        reportLog(movedId, 3, new LogPosition(1, 5));
+        reportLog(movedId, 4, new LogPosition(1, 6));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(movedId).leader()).isEqualTo(4);
+    }
+
+    private void restartWithKnownBrokers(int brokerId, Integer... knownBrokerIds) {
+        TestDirectory directory = cluster.getBroker(brokerId).directory.createCopy();
+        directory.knownBrokerIds = List.of(knownBrokerIds);
+        cluster.restartBroker(brokerId, directory);
+    }
+
+    private void stopRetainingLogs() {
+        var defaults = new AlterBrokerConfigsRequest.Broker(BrokerOverrides.CLUSTER_DEFAULT, List.of(), true);
+        cluster.send(new AlterBrokerConfigsRequest(List.of(defaults), false));
+        cluster.scheduler.runForMs(1_000);
+    }
+
+    private List<Integer> queryAwaitedBrokers() {
+        return cluster.send(new DescribeQuorumRequest()).searchAwaitedBrokers();
+    }
+
     private void addPartition() {
         var extension = new CreatePartitionsRequest.Topic(partitionId.topicId(), 2, List.of(List.of(4, 1)));
         cluster.send(new CreatePartitionsRequest(List.of(extension), false));
@@ -162,7 +257,11 @@ class LogSearchTest {
     }
 
     private void reportSearch(int brokerId, int shardIndex, int shardCount) {
-        var search = new ReportPositionsRequest.Search(cluster.getImage().version(), shardIndex, shardCount);
+        var search = new ReportPositionsRequest.Search(
+                cluster.getImage().version(),
+                shardIndex,
+                shardCount,
+                cluster.getBroker(brokerId).directory.knownBrokerIds);
         cluster.send(
                 new ReportPositionsRequest(brokerId, cluster.getBroker(brokerId).getEpoch(), List.of(), search));
         cluster.scheduler.runForMs(100);

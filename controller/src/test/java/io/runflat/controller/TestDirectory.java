@@ -23,6 +23,7 @@ final class TestDirectory implements DataDirectory {
     DirectoryHealth health = DirectoryHealth.HEALTHY;
     long formationId;
     long metadataVersion;
+    List<Integer> knownBrokerIds = List.of();
     long durableSequence;
     boolean started;
 
@@ -42,6 +43,7 @@ final class TestDirectory implements DataDirectory {
         copy.id = id;
         copy.formationId = formationId;
         copy.metadataVersion = metadataVersion;
+        copy.knownBrokerIds = knownBrokerIds;
         copy.durableSequence = durableSequence;
         return copy;
     }
@@ -140,6 +142,16 @@ final class TestDirectory implements DataDirectory {
 
     @Override
     public void releaseQuarantinedFiles(Supplier<Set<PartitionId>> unconfirmedPartitions) {}
+
+    @Override
+    public List<Integer> getKnownBrokerIds() {
+        return knownBrokerIds;
+    }
+
+    @Override
+    public void recordKnownBrokerIds(List<Integer> brokerIds) {
+        knownBrokerIds = brokerIds;
+    }
 
     @Override
     public void recordMetadataVersion(long version) {

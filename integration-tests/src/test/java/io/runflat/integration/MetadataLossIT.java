@@ -109,6 +109,67 @@ class MetadataLossIT {
         }
     }
 
+    @Test
+    void logSearchWaitsForBrokersThatTheLostEntriesRegistered() throws Exception {
+        ClusterOptions options = TestCluster.createOptions(directory, 4, 3);
+        try (LocalCluster cluster = LocalCluster.openCluster(options)) {
+            List<Integer> knownIds = List.of(1001, 1002, SURVIVOR_ID, 1, 2);
+            cluster.startNodes(knownIds);
+            OperatorCommands commands = new OperatorCommands(directory, cluster);
+            CheckedTopic topic =
+                    new CheckedTopic(new JavaClients(cluster.getBootstrapServers()), "events", List.of(1, 2));
+            topic.appendValues(100, 0);
+            commands.waitUntilHealthy();
+            cluster.killNode(SURVIVOR_ID);
+            cluster.startNodes(List.of(3, 4));
+            // Brokers 3 and 4 become substitutes, and alone hold the last records.
+            for (int brokerId : List.of(1, 2)) {
+                cluster.stopNode(brokerId);
+                topic.appendValues(100, 0);
+            }
+            cluster.killAllNodes();
+            copySurvivorLog(cluster);
+            acceptLoss(cluster, options, 100_000);
+
+            // The second start follows one in which the brokers applied metadata that lacks brokers 3 and 4.
+            for (int start = 0; start < 2; start++) {
+                cluster.killAllNodes();
+                cluster.startNodes(knownIds);
+                commands.waitForStatus(
+                        status -> status.get("offlinePartitions").toString().contains("\"awaitedBrokers\":[3,4]"));
+            }
+            cluster.startNodes(List.of(3, 4));
+
+            commands.waitUntilHealthy();
+            topic.assertLogHasAcknowledgedValues();
+        }
+    }
+
+    @Test
+    void logSearchCountsTheLogsOnDisksThatTheLostEntriesAdmitted() throws Exception {
+        ClusterOptions options = TestCluster.createOptions(directory, 3, 3);
+        try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+            OperatorCommands commands = new OperatorCommands(directory, cluster);
+            CheckedTopic topic = new CheckedTopic(cluster, "events");
+            topic.appendValues(100, 0);
+            commands.waitUntilHealthy();
+            cluster.killNode(SURVIVOR_ID);
+            for (int brokerId : List.of(1, 2)) {
+                cluster.stopNode(brokerId);
+                cluster.wipeDisk(brokerId);
+                cluster.startNode(brokerId);
+                topic.waitUntilFullyReplicated();
+            }
+            cluster.killAllNodes();
+            copySurvivorLog(cluster);
+
+            startWithAcceptedLoss(cluster, options, 100_000);
+
+            commands.waitUntilHealthy();
+            topic.assertLogHasAcknowledgedValues();
+        }
+    }
+
     private static void movePartition(Admin admin, List<Integer> replicas) throws Exception {
         admin.alterPartitionReassignments(
                         Map.of(new TopicPartition("events", 0), Optional.of(new NewPartitionReassignment(replicas))))
@@ -150,11 +211,15 @@ class MetadataLossIT {
     }
 
     private static void startWithAcceptedLoss(LocalCluster cluster, ClusterOptions options, long lostVersion) {
+        acceptLoss(cluster, options, lostVersion);
+        cluster.startAllNodes();
+    }
+
+    private static void acceptLoss(LocalCluster cluster, ClusterOptions options, long lostVersion) {
         options.setProperty(
                 node -> cluster.getControllerIds().contains(node.id()),
                 "accepted.metadata.loss.version",
                 Long.toString(lostVersion));
-        cluster.startAllNodes();
     }
 
     private static long findVersionOfRefusedBrokers(LocalCluster cluster) {

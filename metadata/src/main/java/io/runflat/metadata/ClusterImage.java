@@ -57,6 +57,12 @@ public record ClusterImage(
         this(formationId, version, brokers, topics, topicsByName, SecurityImage.EMPTY, BrokerOverrides.EMPTY);
     }
 
+    public boolean hasLogSearch() {
+        return topics.values().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .anyMatch(PartitionInfo::isSearchingLogs);
+    }
+
     public @Nullable PartitionInfo findPartition(PartitionId partitionId) {
         TopicInfo topic = topics.get(partitionId.topicId());
         int index = partitionId.index();

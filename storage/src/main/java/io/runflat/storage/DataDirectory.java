@@ -30,6 +30,9 @@ public interface DataDirectory {
     /** The highest durable value of {@link #recordMetadataVersion}, or 0. */
     long getMetadataVersion();
 
+    /** The last value of {@link #recordKnownBrokerIds}, which may be that of an earlier process, or an empty list. */
+    List<Integer> getKnownBrokerIds();
+
     /** The sequence number of the last durable WAL frame. Does not advance before {@link #start}. */
     long getDurableSequence();
 
@@ -76,6 +79,9 @@ public interface DataDirectory {
      * number that increases with the metadata.
      */
     void recordMetadataVersion(long version);
+
+    /** Stores {@code brokerIds} in the background, ahead of paced work. Allowed only after {@link #start}. */
+    void recordKnownBrokerIds(List<Integer> brokerIds);
 
     /**
      * Lets the directory delete the files that recovery could not use, unless they may have records of a partition that no

@@ -356,6 +356,19 @@ final class RecoveryTest {
     }
 
     @Test
+    void knownBrokerIdsSurvivePowerLoss() {
+        List<Integer> brokerIds = IntStream.range(0, 2_000).boxed().toList();
+        storage.directory.recordKnownBrokerIds(brokerIds);
+        storage.scheduler.runForMs(100);
+        DirectoryId directoryId = storage.directory.getId();
+
+        storage.restartAfterPowerLoss();
+
+        assertThat(storage.directory.getKnownBrokerIds()).isEqualTo(brokerIds);
+        assertThat(storage.directory.getId()).isEqualTo(directoryId);
+    }
+
+    @Test
     void missingIdentityReplacesTheIdAndKeepsDataAndFormation() throws IOException {
         List<TestBatch> batches = writeBatchesAndLosePower(200);
         storage.fileSystem.deleteIfExists(IDENTITY);

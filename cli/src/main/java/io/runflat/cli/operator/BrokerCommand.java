@@ -86,7 +86,7 @@ public final class BrokerCommand {
             List<NamedPartition.Summary> blocking =
                     NamedPartition.listPartitions(image, state.getStalledPartitions()).stream()
                             .filter(partition -> partition.dependsOnBroker(image, brokerId))
-                            .map(partition -> partition.createSummary(image))
+                            .map(partition -> partition.createSummary(image, state.getSearchAwaitedBrokers()))
                             .toList();
             return new Result(brokerId, blocking.isEmpty(), blocking);
         }

@@ -43,6 +43,10 @@ final class ClusterConnection implements AutoCloseable {
         Set<PartitionId> getStalledPartitions() {
             return Set.copyOf(Objects.requireNonNullElse(quorum.stalledPartitions(), List.of()));
         }
+
+        List<Integer> getSearchAwaitedBrokers() {
+            return Objects.requireNonNullElse(quorum.searchAwaitedBrokers(), List.of());
+        }
     }
 
     /** {@code state} is active, standby, catching-up, outdated or unreachable. */

@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -88,18 +89,22 @@ record ClusterReport(
             ClusterImage image,
             List<Controller> controllers,
             Map<Integer, BrokerStatus> statuses,
-            Set<PartitionId> stalledIds) {
+            Set<PartitionId> stalledIds,
+            List<Integer> searchAwaitedIds) {
         List<NamedPartition> partitions = NamedPartition.listPartitions(image, stalledIds);
         List<Broker> brokers = image.brokers().values().stream()
                 .map(broker -> describeBroker(image, broker, statuses.get(broker.id()), partitions))
                 .toList();
-        List<Summary> offline = selectPartitions(image, partitions, NamedPartition::isOffline);
+        Function<NamedPartition, Summary> summarizer = partition -> partition.createSummary(image, searchAwaitedIds);
+        List<Summary> offline = selectPartitions(summarizer, partitions, NamedPartition::isOffline);
         List<Summary> belowMinIsr = selectPartitions(
-                image, partitions, partition -> !partition.isOffline() && partition.isBelowMinIsr(image));
+                summarizer, partitions, partition -> !partition.isOffline() && partition.isBelowMinIsr(image));
         List<Summary> underReplicated = selectPartitions(
-                image, partitions, partition -> !partition.isBelowMinIsr(image) && partition.isUnderReplicated(image));
+                summarizer,
+                partitions,
+                partition -> !partition.isBelowMinIsr(image) && partition.isUnderReplicated(image));
         List<Summary> damaged = selectPartitions(
-                image,
+                summarizer,
                 partitions,
                 partition -> !partition.getDamagedReplicas(image).isEmpty());
         boolean isRedundant = underReplicated.isEmpty()
@@ -124,8 +129,8 @@ record ClusterReport(
                 belowMinIsr,
                 underReplicated,
                 damaged,
-                selectPartitions(image, partitions, NamedPartition::isReassigning),
-                selectPartitions(image, partitions, NamedPartition::hasSubstitutes),
+                selectPartitions(summarizer, partitions, NamedPartition::isReassigning),
+                selectPartitions(summarizer, partitions, NamedPartition::hasSubstitutes),
                 BackfillReport.createReports(image, statuses));
     }
 
@@ -204,6 +209,12 @@ record ClusterReport(
                     "Start brokers %s, which may hold the only copy of acknowledged records. If their data is lost, run: runflat partition force-election --all%n",
                     awaitedBrokers);
         }
+        if (offlinePartitions.stream()
+                .anyMatch(partition ->
+                        partition.searchingLogs() && partition.awaitedBrokers().isEmpty())) {
+            output.println(
+                    "Every known broker has answered the log search, which has found too few logs. Start any other broker and restore any failed disk, or if there is none, run: runflat partition force-election --all");
+        }
         printPartitions(output, "Below min.insync.replicas", belowMinIsrPartitions);
         printPartitions(output, "Under-replicated", underReplicatedPartitions);
         printPartitions(output, "Damaged", damagedPartitions);
@@ -235,11 +246,10 @@ record ClusterReport(
     }
 
     private static List<Summary> selectPartitions(
-            ClusterImage image, List<NamedPartition> partitions, Predicate<NamedPartition> condition) {
-        return partitions.stream()
-                .filter(condition)
-                .map(partition -> partition.createSummary(image))
-                .toList();
+            Function<NamedPartition, Summary> summarizer,
+            List<NamedPartition> partitions,
+            Predicate<NamedPartition> condition) {
+        return partitions.stream().filter(condition).map(summarizer).toList();
     }
 
     private static Broker describeBroker(

@@ -31,10 +31,11 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
             List<Integer> incompleteReplicas,
             List<Substitute> substitutes,
             List<Integer> awaitedBrokers,
+            boolean searchingLogs,
             boolean stalled) {
         @Override
         public String toString() {
-            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s%s%s"
+            return "%s-%d: leader %s, replicas %s, ISR %s, min.insync.replicas %d%s%s%s%s%s%s%s"
                     .formatted(
                             topic,
                             partition,
@@ -49,6 +50,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
                             substitutes.stream()
                                     .map(Summary::describeSubstitute)
                                     .collect(Collectors.joining()),
+                            searchingLogs ? ", in a log search" : "",
                             awaitedBrokers.isEmpty() ? "" : ", waiting for brokers " + awaitedBrokers);
         }
 
@@ -121,7 +123,7 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
         return neededReplicas.contains(brokerId) && otherHealthyCount < info.minInsyncReplicas();
     }
 
-    Summary createSummary(ClusterImage image) {
+    Summary createSummary(ClusterImage image, List<Integer> searchAwaitedIds) {
         return new Summary(
                 topic,
                 id.index(),
@@ -133,7 +135,8 @@ record NamedPartition(String topic, PartitionId id, PartitionInfo info, boolean 
                 getDamagedReplicas(image),
                 info.incompleteReplicas(),
                 info.substitutes(),
-                AwaitedReplicas.findAwaitedBrokers(info, image.brokers()),
+                info.isSearchingLogs() ? searchAwaitedIds : AwaitedReplicas.findAwaitedBrokers(info, image.brokers()),
+                info.isSearchingLogs(),
                 stalled);
     }
 

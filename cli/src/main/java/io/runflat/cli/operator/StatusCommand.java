@@ -76,7 +76,8 @@ final class StatusCommand extends OperatorCommand {
                                 state.image(),
                                 cluster.readControllers(state),
                                 cluster.readBrokerStatuses(state.image()),
-                                state.getStalledPartitions());
+                                state.getStalledPartitions(),
+                                state.getSearchAwaitedBrokers());
                     },
                     report -> report.health() == ClusterReport.Health.HEALTHY,
                     ClusterReport::describeHealth,

@@ -11,6 +11,7 @@ import io.runflat.common.TopicId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.status.BackfillProgress;
@@ -68,7 +69,7 @@ class ClusterReportTest {
                 new TreeMap<>(Map.of(topic.name(), topic)));
         StringWriter text = new StringWriter();
 
-        ClusterReport.createReport("test", image, List.of(), Map.of(1, status), Set.of())
+        ClusterReport.createReport("test", image, List.of(), Map.of(1, status), Set.of(), List.of())
                 .printText(new PrintWriter(text, true));
 
         assertThat(text.toString())
@@ -89,9 +90,9 @@ class ClusterReportTest {
                 new TreeMap<>(Map.of(topic.name(), topic)));
         Set<PartitionId> stalledIds = Set.of(partition.id());
 
-        ClusterReport report = ClusterReport.createReport("test", image, List.of(), Map.of(), stalledIds);
+        ClusterReport report = ClusterReport.createReport("test", image, List.of(), Map.of(), stalledIds, List.of());
 
-        assertThat(ClusterReport.createReport("test", image, List.of(), Map.of(), Set.of())
+        assertThat(ClusterReport.createReport("test", image, List.of(), Map.of(), Set.of(), List.of())
                         .health())
                 .isEqualTo(Health.HEALTHY);
         assertThat(report.health()).isEqualTo(Health.UNAVAILABLE);
@@ -99,6 +100,45 @@ class ClusterReportTest {
         assertThat(partition.dependsOnBroker(image, 1)).isFalse();
         assertThat(NamedPartition.listPartitions(image, stalledIds).getFirst().dependsOnBroker(image, 1))
                 .isTrue();
+    }
+
+    @Test
+    void logSearchNamesItsAwaitedBrokersOrTheMissingLogs() {
+        assertThat(printLogSearch(List.of(5)))
+                .contains("in a log search, waiting for brokers [5]", "Start brokers [5]")
+                .doesNotContain("too few logs");
+        assertThat(printLogSearch(List.of())).contains("too few logs", "force-election");
+    }
+
+    private static String printLogSearch(List<Integer> awaitedIds) {
+        var info = new PartitionInfo(
+                List.of(1),
+                List.of(new DirectoryId(1)),
+                List.of(),
+                List.of(),
+                -1,
+                0,
+                0,
+                1,
+                1,
+                -1,
+                true,
+                1,
+                List.of(),
+                null,
+                null,
+                null);
+        var topic = new TopicInfo(new TopicId(1, 1), "events", TopicConfig.DEFAULT, List.of(info));
+        ClusterImage image = new ClusterImage(
+                1,
+                1,
+                NamedPartitionTest.createImage().brokers(),
+                new TreeMap<>(Map.of(topic.id(), topic)),
+                new TreeMap<>(Map.of(topic.name(), topic)));
+        StringWriter text = new StringWriter();
+        ClusterReport.createReport("test", image, List.of(), Map.of(), Set.of(), awaitedIds)
+                .printText(new PrintWriter(text, true));
+        return text.toString();
     }
 
     private static BrokerInfo createBroker(boolean isFenced) {
@@ -112,6 +152,6 @@ class ClusterReportTest {
     private static ClusterReport createReport(Map<Integer, BrokerInfo> brokers) {
         ClusterImage image = new ClusterImage(1, 1, new TreeMap<>(brokers), new TreeMap<>(), new TreeMap<>());
         var controller = new ClusterConnection.Controller(101, "controller:9093", "active", 1L);
-        return ClusterReport.createReport("test", image, List.of(controller), Map.of(), Set.of());
+        return ClusterReport.createReport("test", image, List.of(controller), Map.of(), Set.of(), List.of());
     }
 }

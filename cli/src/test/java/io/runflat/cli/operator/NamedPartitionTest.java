@@ -28,7 +28,7 @@ class NamedPartitionTest {
         NamedPartition partition = createPartition(List.of(1, 2, 4), List.of(4));
         assertThat(listNeededBrokers(partition)).containsExactly(1, 2);
         assertThat(partition.isUnderReplicated(image)).isTrue();
-        assertThat(partition.createSummary(image).toString())
+        assertThat(partition.createSummary(image, List.of()).toString())
                 .contains("replicas [1, 2, 3]", "incomplete on [4]", "retiring substitute 4 for 3");
     }
 

@@ -91,6 +91,16 @@ final class BrokerDirectories {
         getUsableDirectories().forEach(directory -> directory.recordMetadataVersion(stamp.toStoredValue()));
     }
 
+    List<Integer> getKnownBrokerIds() {
+        return directories.stream()
+                .flatMap(directory -> directory.getKnownBrokerIds().stream())
+                .toList();
+    }
+
+    void recordKnownBrokerIds(List<Integer> brokerIds) {
+        getUsableDirectories().forEach(directory -> directory.recordKnownBrokerIds(brokerIds));
+    }
+
     void replaceIds(List<DirectoryId> directoryIds, Runnable onFinished) {
         List<DataDirectory> selected = getUsableDirectories().stream()
                 .filter(directory -> directoryIds.contains(directory.getId()))

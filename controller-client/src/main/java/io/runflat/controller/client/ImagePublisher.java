@@ -16,6 +16,7 @@ final class ImagePublisher {
     private final EventLoop loop;
     private final CommittedMetadata metadata;
     private final BrokerDirectories directories;
+    private final KnownBrokers knownBrokers;
     private final Runnable onImageApplied;
     private List<MetadataListener> listeners = List.of();
     private boolean applying;
@@ -27,6 +28,7 @@ final class ImagePublisher {
         this.loop = loop;
         this.metadata = metadata;
         this.directories = directories;
+        this.knownBrokers = new KnownBrokers(directories);
         this.onImageApplied = onImageApplied;
         this.leaseExpiryNanos = loop.getClock().getMonotonicNanos();
     }
@@ -51,6 +53,7 @@ final class ImagePublisher {
         applying = true;
         ClusterImage image = metadata.createImage();
         directories.recordStamp(metadata.getStamp());
+        knownBrokers.recordImage(image);
         Runnable countDown = new Countdown(listeners.size() + 1, () -> {
             applying = false;
             appliedImage = image;

@@ -17,6 +17,7 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
     /**
      * @param committedIndex the Raft index of the entry that produced {@code metadataVersion}
      * @param stalledPartitions those that cannot commit although the metadata allows it
+     * @param searchAwaitedBrokers those, registered or not, for which the log searches wait
      */
     public record Response(
             ControllerError error,
@@ -28,10 +29,11 @@ public record DescribeQuorumRequest() implements ControllerRequest<DescribeQuoru
             List<BrokerSession> brokers,
             int placementWidth,
             @Nullable Map<Integer, Long> matchIndexes,
-            @Nullable List<PartitionId> stalledPartitions) {}
+            @Nullable List<PartitionId> stalledPartitions,
+            @Nullable List<Integer> searchAwaitedBrokers) {}
 
     @Override
     public Response createErrorResponse(ControllerError error) {
-        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null, null);
+        return new Response(error, -1, -1, -1, -1, Map.of(), List.of(), 0, null, null, null);
     }
 }

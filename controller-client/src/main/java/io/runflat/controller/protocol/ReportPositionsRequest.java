@@ -24,8 +24,12 @@ public record ReportPositionsRequest(
         this(brokerId, brokerEpoch, answers, null);
     }
 
-    /** The answers include every log that this shard holds of a partition that is in a log search at {@code metadataVersion}. */
-    public record Search(long metadataVersion, int shardIndex, int shardCount) {}
+    /**
+     * The answers include every log that this shard holds of a partition that is in a log search at {@code metadataVersion}.
+     *
+     * @param knownBrokerIds includes the brokers that were registered in the last metadata that the sender had before the loss
+     */
+    public record Search(long metadataVersion, int shardIndex, int shardCount, List<Integer> knownBrokerIds) {}
 
     /**
      * @param position the log end after the replica applied {@code leaderEpoch}

@@ -4,18 +4,27 @@ import io.runflat.controller.protocol.ReportPositionsRequest.Search;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** Tracks which brokers have reported all logs that they hold of the partitions in a log search. */
+/**
+ * Tracks which brokers have reported all logs that they hold of the partitions in a log search. A broker whose registration
+ * was lost is pending too, if a registered one knows it or this controller has refused it.
+ */
 final class LogSearchProgress {
-    private record Progress(long brokerEpoch, int shardCount, Map<Integer, Long> versionsByShard) {}
+    private record Progress(long brokerEpoch, int shardCount, Map<Integer, Search> searchesByShard) {}
 
     private final MetadataState state;
     private final Map<Integer, Progress> progressByBroker = new HashMap<>();
 
-    /** The metadata version that all shards of each registered broker have searched, or 0. */
+    /** The unregistered brokers that were refused because they have applied entries that the metadata lacks. */
+    private final Set<Integer> refusedIds = new HashSet<>();
+
+    /** The metadata version that all shards of each broker have searched, or 0. */
     private final Map<Integer, Long> versionsByBroker = new TreeMap<>();
 
     private long lowestVersion;
@@ -30,14 +39,36 @@ final class LogSearchProgress {
             progress = new Progress(brokerEpoch, search.shardCount(), new HashMap<>());
             progressByBroker.put(brokerId, progress);
         }
-        progress.versionsByShard().merge(search.shardIndex(), search.metadataVersion(), Math::max);
+        progress.searchesByShard()
+                .merge(
+                        search.shardIndex(),
+                        search,
+                        (previous, _) -> previous.metadataVersion() > search.metadataVersion() ? previous : search);
+    }
+
+    void addRefusedBroker(int brokerId) {
+        refusedIds.add(brokerId);
+    }
+
+    /** A refused broker that has registered since then is no longer awaited once it is unregistered. */
+    void removeRegisteredBrokers() {
+        refusedIds.removeIf(brokerId -> state.findBroker(brokerId) != null);
     }
 
     /** Call before the other queries, after the brokers or their reports may have changed. */
     void updateVersions() {
         versionsByBroker.clear();
         state.getBrokers().forEach(broker -> versionsByBroker.put(broker.id(), getSearchedVersion(broker)));
+        progressByBroker.keySet().retainAll(versionsByBroker.keySet());
+        Stream.concat(refusedIds.stream(), streamKnownBrokerIds())
+                .forEach(brokerId -> versionsByBroker.putIfAbsent(brokerId, 0L));
         lowestVersion = versionsByBroker.values().stream().min(Long::compare).orElse(0L);
+    }
+
+    private Stream<Integer> streamKnownBrokerIds() {
+        return progressByBroker.values().stream()
+                .flatMap(progress -> progress.searchesByShard().values().stream())
+                .flatMap(search -> search.knownBrokerIds().stream());
     }
 
     /** Like its answers, a broker's search counts only while that incarnation is able to lead. */
@@ -47,9 +78,10 @@ final class LogSearchProgress {
                         || progress.brokerEpoch() != broker.epoch()
                         || broker.fenced()
                         || broker.shuttingDown()
-                        || progress.versionsByShard().size() < progress.shardCount()
+                        || progress.searchesByShard().size() < progress.shardCount()
                 ? 0
-                : progress.versionsByShard().values().stream()
+                : progress.searchesByShard().values().stream()
+                        .map(Search::metadataVersion)
                         .min(Long::compare)
                         .orElse(0L);
     }

@@ -47,7 +47,8 @@ import org.slf4j.LoggerFactory;
  * frame. So the election also waits while all other copies of a record may be on absent replicas.
  *
  * <p>After an accepted loss of metadata, the recorded replicas may be outdated. A <em>log search</em> then waits for every
- * registered broker, counts each log that has a leader epoch, and ends like a forced election, so that no log is deleted.
+ * broker of {@link LogSearchProgress}, counts each log that has a leader epoch, and ends like a forced election, so that no
+ * log is deleted.
  */
 public final class RecoveryElections {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryElections.class);
@@ -87,7 +88,9 @@ public final class RecoveryElections {
         /** The time since the election first had enough intact answers, or -1. */
         private long waitedMs = -1;
 
+        private long ageMs;
         private boolean waitReported;
+        private boolean missingLogsReported;
 
         Election(int leaderEpoch, long metadataVersion) {
             this.metadataVersion = metadataVersion;
@@ -141,7 +144,26 @@ public final class RecoveryElections {
         return new ReportPositionsRequest.Response(ControllerError.NONE);
     }
 
+    /** A broker that has applied entries which the metadata lacks may hold a newer log than any registered one. */
+    public void addRefusedBroker(int brokerId) {
+        searchProgress.addRefusedBroker(brokerId);
+    }
+
+    /** Returns the brokers for which a log search waits. The result has no meaning while no partition is in one. */
+    public List<Integer> findSearchAwaitedBrokers() {
+        searchProgress.updateVersions();
+        return searchProgress.findPendingBrokers(elections.entrySet().stream()
+                .filter(entry -> {
+                    PartitionInfo partition = state.findPartition(entry.getKey());
+                    return partition != null && partition.isSearchingLogs();
+                })
+                .mapToLong(entry -> entry.getValue().metadataVersion)
+                .max()
+                .orElse(1));
+    }
+
     public void advanceTime(long elapsedMs) {
+        searchProgress.removeRegisteredBrokers();
         if (!elections.isEmpty()) {
             searchProgress.updateVersions();
         }
@@ -166,8 +188,12 @@ public final class RecoveryElections {
         if (election.waitedMs >= 0) {
             election.waitedMs += elapsedMs;
         }
+        election.ageMs += elapsedMs;
         List<Candidate> candidates = collectCandidates(partition, election);
         if (!hasQuorum(partition, candidates)) {
+            if (partition.isSearchingLogs() && election.ageMs >= REPORT_DELAY_MS) {
+                reportMissingLogs(partitionId, partition, election, candidates);
+            }
             return false;
         }
         // The brokers' own times carry the wait across a change of the active controller.
@@ -182,7 +208,9 @@ public final class RecoveryElections {
                                 .count()
                         < Math.max(1, partition.recoveryMinInsyncReplicas() - 1);
         if (!isSafe && !hasTimedOut(partition, election, candidates)) {
-            reportWait(partitionId, election, () -> findPossibleCopies(partition, election, candidates));
+            if (election.waitedMs >= REPORT_DELAY_MS) {
+                reportWait(partitionId, election, () -> findPossibleCopies(partition, election, candidates));
+            }
             return false;
         }
         CodeProbes.recordHit(isSafe ? "controller.recovery_with_all_answers" : "controller.recovery_after_wait");
@@ -212,13 +240,28 @@ public final class RecoveryElections {
     }
 
     private void reportWait(PartitionId partitionId, Election election, Supplier<List<Integer>> absentIds) {
-        if (!election.waitReported && election.waitedMs >= REPORT_DELAY_MS) {
+        if (!election.waitReported) {
             election.waitReported = true;
             LOG.warn(
                     "Partition {}-{} has no leader and waits for brokers {}, which may hold the only other copy of acknowledged records. Start them, or if their data is lost, run: runflat partition force-election --all",
                     state.getTopic(partitionId.topicId()).getName(),
                     partitionId.index(),
                     absentIds.get());
+        }
+    }
+
+    private void reportMissingLogs(
+            PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
+        if (!searchProgress.isComplete(election.metadataVersion)) {
+            reportWait(partitionId, election, () -> findPossibleCopies(partition, election, candidates));
+        } else if (!election.missingLogsReported) {
+            election.missingLogsReported = true;
+            LOG.warn(
+                    "Partition {}-{} has no leader: every known broker has answered its log search, which has found {} of {} required logs. Start any other broker and restore any failed disk, or if there is none, run: runflat partition force-election --all",
+                    state.getTopic(partitionId.topicId()).getName(),
+                    partitionId.index(),
+                    countIntactSlots(partition, candidates),
+                    Math.max(1, getRequiredIntactCount(partition)));
         }
     }
 
@@ -257,13 +300,11 @@ public final class RecoveryElections {
                 : partition.replicas();
     }
 
-    /** A lost decision may have deleted the log in its recorded directory, or admitted a broker that has none recorded. */
+    /** A lost decision may have deleted the log in its recorded directory, or admitted any other directory. */
     private static boolean isIntact(PartitionInfo partition, int brokerId, Answer answer) {
-        boolean isAdmitted = answer.directoryId().equals(partition.getDirectoryId(brokerId));
         return partition.isSearchingLogs()
                 ? !answer.position().equals(LogPosition.EMPTY)
-                        && (isAdmitted || !hasRecordedDirectory(partition, brokerId))
-                : isAdmitted;
+                : answer.directoryId().equals(partition.getDirectoryId(brokerId));
     }
 
     private static boolean hasRecordedDirectory(PartitionInfo partition, int brokerId) {
@@ -309,7 +350,10 @@ public final class RecoveryElections {
                 .values();
     }
 
-    /** A log search with too few logs waits, because brokers whose registration was lost may hold the others. */
+    /**
+     * A log search with too few logs waits, because lost disks may have held the others, and the IDs of further brokers. A
+     * lost entry may have completed or canceled a reassignment, which leaves fewer slots.
+     */
     private static int getRequiredIntactCount(PartitionInfo partition) {
         if (partition.isSearchingLogs()) {
             int slotCount = (int) partition.replicas().stream()
@@ -317,6 +361,13 @@ public final class RecoveryElections {
                     .map(partition::getSlot)
                     .distinct()
                     .count();
+            if (!partition.targetReplicas().isEmpty()) {
+                int originalCount = partition.getAssignedReplicas().size()
+                        - partition.addingReplicas().size();
+                slotCount = Math.min(
+                        slotCount,
+                        Math.min(originalCount, partition.targetReplicas().size()));
+            }
             return slotCount == 0 ? 0 : Math.max(1, slotCount - partition.recoveryMinInsyncReplicas() + 1);
         }
         return Math.max(1, groupAdmittedReplicasBySlot(partition).size() - partition.recoveryMinInsyncReplicas() + 1);

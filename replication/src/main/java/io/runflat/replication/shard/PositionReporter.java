@@ -82,10 +82,7 @@ final class PositionReporter {
         Map<ElectionId, Long> previousStartTimesMs = startTimesMs;
         startTimesMs = new HashMap<>();
         ClusterImage image = shard.getImage();
-        isSearching = isSearching
-                && image.topics().values().stream()
-                        .flatMap(topic -> topic.partitions().stream())
-                        .anyMatch(PartitionInfo::isSearchingLogs);
+        isSearching = isSearching && image.hasLogSearch();
         List<Answer> answers = Stream.concat(
                         replicas.values().stream().map(Replica::getState),
                         isSearching ? findUnusedLogs(image) : Stream.empty())
@@ -102,7 +99,7 @@ final class PositionReporter {
                 shard.getBrokerId(),
                 shard.getBrokerEpoch(),
                 answers,
-                isSearching ? new Search(image.version(), shardIndex, shardCount) : null);
+                isSearching ? new Search(image.version(), shardIndex, shardCount, logs.listKnownBrokerIds()) : null);
         controller.send(request, REQUEST_TIMEOUT_MS, shard.getLoop(), _ -> requestInFlight = false);
         return true;
     }

@@ -99,6 +99,13 @@ final class ShardLogs {
         }
     }
 
+    List<Integer> listKnownBrokerIds() {
+        return directories.stream()
+                .flatMap(directory -> directory.getKnownBrokerIds().stream())
+                .distinct()
+                .toList();
+    }
+
     /** Includes the logs that no replica uses. */
     List<PartitionId> listPartitions() {
         return directories.stream()

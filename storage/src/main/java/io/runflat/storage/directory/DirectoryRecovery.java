@@ -196,11 +196,18 @@ public final class DirectoryRecovery {
                     random.nextLong(),
                     0,
                     sharedEndIndex,
-                    FormatVersion.CURRENT);
+                    FormatVersion.CURRENT,
+                    List.of());
         }
         sharedEndIndex = Math.max(sharedEndIndex, summary.sharedFiles().firstLiveIndex());
         return new Identity(
-                DirectoryId.NONE, summary.formationId(), summary.walSalt(), 0, sharedEndIndex, FormatVersion.CURRENT);
+                DirectoryId.NONE,
+                summary.formationId(),
+                summary.walSalt(),
+                0,
+                sharedEndIndex,
+                FormatVersion.CURRENT,
+                List.of());
     }
 
     /** Only for a damaged directory, since a large one has a million shared files. */

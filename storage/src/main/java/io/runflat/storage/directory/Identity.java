@@ -9,6 +9,8 @@ import io.runflat.storage.io.DirectoryContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param walFileCount recovery expects at least this many recycled WAL files
  * @param sharedEndIndex the index of the next shared file to create
+ * @param knownBrokerIds fill the rest of the file, from format version 3
  */
 record Identity(
         DirectoryId directoryId,
@@ -23,30 +26,37 @@ record Identity(
         long walSalt,
         int walFileCount,
         int sharedEndIndex,
-        int formatVersion) {
+        int formatVersion,
+        List<Integer> knownBrokerIds) {
     private static final String FILE_NAME = DirectoryContext.IDENTITY_FILE_NAME;
     private static final int MAGIC = 0x52464944; // "RFID"
     private static final int MIN_SIZE = 3 * Integer.BYTES;
+    private static final int MAX_SIZE = 1 << 20;
 
     Identity withDirectoryId(DirectoryId value) {
-        return new Identity(value, formationId, walSalt, walFileCount, sharedEndIndex, formatVersion);
+        return new Identity(value, formationId, walSalt, walFileCount, sharedEndIndex, formatVersion, knownBrokerIds);
     }
 
     Identity withFormationId(long value) {
-        return new Identity(directoryId, value, walSalt, walFileCount, sharedEndIndex, formatVersion);
+        return new Identity(directoryId, value, walSalt, walFileCount, sharedEndIndex, formatVersion, knownBrokerIds);
     }
 
     Identity withWalFileCount(int value) {
-        return new Identity(directoryId, formationId, walSalt, value, sharedEndIndex, formatVersion);
+        return new Identity(directoryId, formationId, walSalt, value, sharedEndIndex, formatVersion, knownBrokerIds);
     }
 
     Identity withSharedEndIndex(int value) {
-        return new Identity(directoryId, formationId, walSalt, walFileCount, value, formatVersion);
+        return new Identity(directoryId, formationId, walSalt, walFileCount, value, formatVersion, knownBrokerIds);
+    }
+
+    Identity withKnownBrokerIds(List<Integer> value) {
+        return new Identity(directoryId, formationId, walSalt, walFileCount, sharedEndIndex, formatVersion, value);
     }
 
     /** Must be durable before a checkpoint or frame of the current version, which an older release would count as damage. */
     Identity withCurrentFormatVersion() {
-        return new Identity(directoryId, formationId, walSalt, walFileCount, sharedEndIndex, FormatVersion.CURRENT);
+        return new Identity(
+                directoryId, formationId, walSalt, walFileCount, sharedEndIndex, FormatVersion.CURRENT, knownBrokerIds);
     }
 
     static boolean exists(DirectoryContext context) throws IOException {
@@ -59,8 +69,9 @@ record Identity(
             return null;
         }
         Path path = context.path().resolve(FILE_NAME);
-        ByteBuffer input = ByteBuffer.allocate(FileSystem.BLOCK_SIZE);
+        ByteBuffer input;
         try (FileHandle file = context.fileSystem().openFile(path, FileSystem.OpenMode.BUFFERED)) {
+            input = ByteBuffer.allocate((int) Math.min(file.getSize(), MAX_SIZE));
             file.read(input, 0);
         }
         int checksumIndex = input.flip().limit() - Integer.BYTES;
@@ -76,18 +87,29 @@ record Identity(
                 input.getLong(),
                 input.getInt(),
                 input.getInt(),
-                version);
+                version,
+                readBrokerIds(input, checksumIndex));
+    }
+
+    private static List<Integer> readBrokerIds(ByteBuffer input, int endIndex) {
+        List<Integer> brokerIds = new ArrayList<>();
+        while (input.position() + Integer.BYTES <= endIndex) {
+            brokerIds.add(input.getInt());
+        }
+        return List.copyOf(brokerIds);
     }
 
     /** Atomic and durable. */
     void writeIdentity(DirectoryContext context) throws IOException {
-        ByteBuffer output =
-                ByteBuffer.allocate(FileSystem.BLOCK_SIZE).putInt(MAGIC).putInt(formatVersion);
+        ByteBuffer output = ByteBuffer.allocate(FileSystem.BLOCK_SIZE + knownBrokerIds.size() * Integer.BYTES)
+                .putInt(MAGIC)
+                .putInt(formatVersion);
         output.putLong(directoryId.value())
                 .putLong(formationId)
                 .putLong(walSalt)
                 .putInt(walFileCount)
                 .putInt(sharedEndIndex);
+        knownBrokerIds.forEach(output::putInt);
         output.putInt(Checksums.computeChecksum(0, output, 0, output.position()));
         FileSystem fileSystem = context.fileSystem();
         Path temporaryPath = context.path().resolve(FILE_NAME + ".tmp");

@@ -56,6 +56,7 @@ final class RecoveredDirectory implements DataDirectory {
     private final SegmentCopier segmentCopier;
     private final WalScrubber walScrubber;
     private volatile Identity identity;
+    private volatile List<Integer> knownBrokerIds;
     private volatile boolean started;
     private volatile boolean spareSpace;
     private @Nullable CompletableFuture<Void> closed;
@@ -78,6 +79,7 @@ final class RecoveredDirectory implements DataDirectory {
         this.monitor = monitor;
         this.lock = lock;
         this.identity = identity;
+        this.knownBrokerIds = identity.knownBrokerIds();
         this.random = random;
         this.orphanFiles = orphanFiles;
         this.quarantine = quarantine;
@@ -157,6 +159,27 @@ final class RecoveredDirectory implements DataDirectory {
     @Override
     public void recordMetadataVersion(long version) {
         services.walWriter().recordMetadataVersion(version);
+    }
+
+    @Override
+    public List<Integer> getKnownBrokerIds() {
+        return knownBrokerIds;
+    }
+
+    @Override
+    public void recordKnownBrokerIds(List<Integer> brokerIds) {
+        checkState(started, "recordKnownBrokerIds is not allowed before start");
+        if (!brokerIds.equals(knownBrokerIds)) {
+            knownBrokerIds = List.copyOf(brokerIds);
+            context.background().submitTask(0, this::writeKnownBrokerIds);
+        }
+    }
+
+    /** The maintenance repeats a write that found the disk full. */
+    private void writeKnownBrokerIds() throws IOException {
+        if (!identity.knownBrokerIds().equals(knownBrokerIds)) {
+            replaceIdentity(identity.withKnownBrokerIds(knownBrokerIds));
+        }
     }
 
     @Override
@@ -256,6 +279,7 @@ final class RecoveredDirectory implements DataDirectory {
         maintainWal();
         scrubWalIfDue();
         rewriteRecoveryFilesIfDue();
+        writeKnownBrokerIds();
     }
 
     /** Precedes the periodic checkpoint, which would hide that the disk has corrupted a frame. */
