@@ -110,6 +110,36 @@ final class RetentionSizeTest {
     }
 
     @Test
+    void restOfAPartlyReplacedSegmentCountsExactly() {
+        List<TestBatch> batches = new ArrayList<>(storage.appendCommittedBatches(log, 50, 100));
+        batches.addAll(storage.appendCommittedBatches(log, 10, 2_000));
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+        storage.repairRange(log, batches.subList(0, 10));
+        storage.repairRange(log, batches.subList(52, 53));
+        setRetentionBytes(24_001, UNLIMITED);
+        storage.scheduler.runForMs(5_000);
+        assertThat(log.getStartOffset()).isZero();
+
+        setRetentionBytes(24_000, UNLIMITED);
+        storage.scheduler.runForMs(5_000);
+        assertThat(log.getStartOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void measuredBatchesDoNotCountAgainAfterTheirReplacement() {
+        List<TestBatch> batches = storage.appendCommittedBatches(log, 30, BATCH_SIZE);
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+        storage.repairRange(log, batches.subList(0, 10));
+        setRetentionBytes(20 * BATCH_SIZE + 1, UNLIMITED);
+        storage.scheduler.runForMs(5_000);
+
+        storage.repairRange(log, batches.subList(25, 30));
+        storage.scheduler.runForMs(5_000);
+
+        assertThat(log.getStartOffset()).isZero();
+    }
+
+    @Test
     void rangesThatAPeerHasCompactedFurtherDoNotCount() {
         List<TestBatch> batches = storage.appendCommittedBatches(log, 30, BATCH_SIZE);
         storage.scheduler.runForMs(FLUSH_WAIT_MS);

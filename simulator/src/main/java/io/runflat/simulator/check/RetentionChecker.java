@@ -50,13 +50,20 @@ public final class RetentionChecker {
     }
 
     /** A compacted log may have a quarter of the limit and its last range uncompacted. */
-    private static boolean exceedsRetentionBytes(PartitionLog log, TopicConfig config) {
+    private boolean exceedsRetentionBytes(PartitionLog log, TopicConfig config) {
         List<HeldRange> ranges = log.getRanges().listHeldRanges();
         long sizeBytes = ranges.stream()
                 .limit(Math.max(0, ranges.size() - (config.isCompacted() ? 1 : 0)))
                 .skip(1)
-                .mapToLong(HeldRange::sizeBytes)
+                .mapToLong(held -> measureRange(log, held))
                 .sum();
         return config.retentionBytes() >= 0 && sizeBytes > config.retentionBytes() * (config.isCompacted() ? 1.25 : 1);
+    }
+
+    /** A replica only estimates the size of a partly replaced segment, so this prefers the size of the committed batches. */
+    private long measureRange(PartitionLog log, HeldRange held) {
+        long sizeBytes = history.getLog(log.getPartitionId())
+                .measureBytes(held.range().startOffset(), held.range().endOffset());
+        return held.times().compaction().isCompacted() || sizeBytes == Long.MAX_VALUE ? held.sizeBytes() : sizeBytes;
     }
 }

@@ -1,6 +1,7 @@
 package io.runflat.storage.log;
 
 import io.runflat.storage.LogConfig;
+import io.runflat.storage.LogRanges;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.Segment;
 
@@ -11,14 +12,17 @@ import io.runflat.storage.segment.Segment;
 final class LogRetention {
     private final JournaledLog log;
     private final LogState state;
+    private final PartialExtentSizes sizes;
 
-    LogRetention(JournaledLog log) {
+    LogRetention(JournaledLog log, LogRanges ranges) {
+        this.sizes = new PartialExtentSizes(log, ranges);
         this.log = log;
         this.state = log.state;
     }
 
     void checkRetention(RetentionTimes times) {
         log.commitTimes.stampExtents(times);
+        sizes.removeOutdatedMeasurements();
         long endOffset = Math.max(findEndByTime(times), findEndBySize(times));
         if (endOffset > state.getStartOffset()) {
             log.reportExpiry(endOffset);
@@ -46,7 +50,7 @@ final class LogRetention {
 
     /**
      * Returns the end of the last extent that is followed by {@code retention.bytes}. The sum omits uncommitted batches,
-     * absent and partly replaced extents, and the extents that a peer or a due pass may compact further.
+     * absent extents, and the extents that a peer or a due pass may compact further.
      */
     private long findEndBySize(RetentionTimes times) {
         LogConfig config = log.getConfig();
@@ -65,11 +69,11 @@ final class LogRetention {
                 return extent.endOffset();
             }
             long cleanOffset = extent.segment().compaction().cleanOffset();
-            if (extent.isHeld() && extent.coversSegment() && cleanOffset >= highestCleanOffset) {
+            if (extent.isHeld() && cleanOffset >= highestCleanOffset) {
                 if (!config.isCompacted() || isWithinLag(extent, times)) {
-                    uncompactedBytes += extent.getSizeBytes();
+                    uncompactedBytes += sizes.measureMinBytes(extent);
                 } else if (extent.endOffset() <= cleanOffset) {
-                    cleanBytes += extent.getSizeBytes();
+                    cleanBytes += sizes.measureMinBytes(extent);
                 }
             }
             highestCleanOffset = Math.max(highestCleanOffset, cleanOffset);

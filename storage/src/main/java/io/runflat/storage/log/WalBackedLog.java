@@ -57,7 +57,7 @@ final class WalBackedLog implements PartitionLog {
         this.damage = new DamageTracker(core, () -> onFirstCorruption.accept(this));
         this.coldReader = new ColdLogReader(core, damage, coldCache);
         this.ranges = new RangeTracker(core, damage, coldReader);
-        this.retention = new LogRetention(core);
+        this.retention = new LogRetention(core, ranges);
     }
 
     @Override
