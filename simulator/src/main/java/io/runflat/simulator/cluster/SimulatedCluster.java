@@ -102,6 +102,12 @@ public final class SimulatedCluster {
         return committedImage;
     }
 
+    /** Returns whether {@code brokerId} was a whole ISR of a deleted topic whose name is still reserved. */
+    public boolean isNameReservedFor(int brokerId) {
+        return committedMetadata.getState().getTombstones().stream()
+                .anyMatch(tombstone -> tombstone.isrs().contains(List.of(brokerId)));
+    }
+
     public SimulationScheduler getScheduler() {
         return scheduler;
     }

@@ -2,8 +2,13 @@ package io.runflat.simulator.fault;
 
 import io.runflat.common.CodeProbes;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.placement.ReassignmentPlanner;
+import io.runflat.controller.protocol.AlterReassignmentsRequest;
+import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.ElectLeadersRequest;
+import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.AwaitedReplicas;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -18,7 +23,10 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Removes one broker or disk for the rest of the run, and forces the elections that report a wait for that broker. */
+/**
+ * Removes one broker or disk for the rest of the run. Like an operator, it acts only where the cluster reports a wait for that
+ * broker: it forces such elections, and unregisters the broker if a topic name is reserved for it.
+ */
 final class PermanentLoss {
     private static final Logger LOG = LoggerFactory.getLogger(PermanentLoss.class);
 
@@ -47,6 +55,7 @@ final class PermanentLoss {
             CodeProbes.recordHit("fault.lost_broker");
             broker.stopPermanently();
             forceElections(List.of());
+            releaseReservedNames();
         }
     }
 
@@ -56,12 +65,44 @@ final class PermanentLoss {
         List<ElectLeadersRequest.Target> dueTargets =
                 targets.stream().filter(previousTargets::contains).toList();
         if (!dueTargets.isEmpty()) {
-            cluster.sendThroughAnyBroker(
-                    new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, dueTargets, false),
-                    ELECTION_CHECK_INTERVAL_MS,
-                    response -> LOG.info("The forced elections {} returned {}", dueTargets, response));
+            sendRequest(new ElectLeadersRequest(ElectLeadersRequest.Type.FORCED, dueTargets, false));
         }
         cluster.getScheduler().scheduleMs(ELECTION_CHECK_INTERVAL_MS, () -> forceElections(targets));
+    }
+
+    private void releaseReservedNames() {
+        ClusterImage image = cluster.getCommittedImage();
+        BrokerInfo registration = image.brokers().get(broker.getNodeId());
+        if (registration == null) {
+            return;
+        }
+        if (cluster.isNameReservedFor(broker.getNodeId())) {
+            CodeProbes.recordHit("fault.lost_broker_unregistered");
+            removeIrreplaceableReplicas(image);
+            sendRequest(new UnregisterBrokerRequest(broker.getNodeId(), registration.epoch()));
+        }
+        cluster.getScheduler().scheduleMs(ELECTION_CHECK_INTERVAL_MS, this::releaseReservedNames);
+    }
+
+    /** A broker with replicas cannot be unregistered, and a partition on all brokers has no replacement for it. */
+    private void removeIrreplaceableReplicas(ClusterImage image) {
+        for (TopicInfo topic : image.topics().values()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                List<Integer> replicas = new ArrayList<>(
+                        ReassignmentPlanner.getFinalReplicas(topic.partitions().get(index)));
+                if (replicas.size() == cluster.getBrokers().size()) {
+                    replicas.removeAll(List.of(broker.getNodeId()));
+                    var reassignment =
+                            new AlterReassignmentsRequest.Reassignment(new PartitionId(topic.id(), index), replicas);
+                    sendRequest(new AlterReassignmentsRequest(List.of(reassignment), true));
+                }
+            }
+        }
+    }
+
+    private <R> void sendRequest(ControllerRequest<R> request) {
+        cluster.sendThroughAnyBroker(
+                request, ELECTION_CHECK_INTERVAL_MS, response -> LOG.info("{} returned {}", request, response));
     }
 
     private List<ElectLeadersRequest.Target> findWaitingElections() {
