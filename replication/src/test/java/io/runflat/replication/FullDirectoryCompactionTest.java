@@ -8,8 +8,10 @@ import io.runflat.metadata.TopicConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only compaction can free the space of a topic without {@code retention.bytes}. */
 class FullDirectoryCompactionTest {
@@ -21,23 +23,85 @@ class FullDirectoryCompactionTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1_000})
     void compactionFreesAFullDirectory(int cleanKeyCount) {
-        cluster.topicConfig =
-                TopicConfig.create(Map.of("cleanup.policy", "compact", "segment.bytes", "4096"), Map.of());
-        cluster.publishImage();
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "4096"));
         setLeaseRenewal(true);
         commitKeys(IntStream.range(0, cleanKeyCount).map(index -> 100 + index));
         setLeaseRenewal(false);
         commitKeys(IntStream.range(0, 400).map(index -> index % 10));
+
+        assertCompactionFreesDirectories(300);
+    }
+
+    @Test
+    void compactsTheNewestSegment() {
+        configureTopic(Map.of("cleanup.policy", "compact"));
+        commitKeys(IntStream.range(0, 70).map(index -> index % 2));
         long sizeBytes = replicas.getFirst().getLog().getSizeBytes();
+        fillDirectories();
+
+        setLeaseRenewal(true);
+        cluster.scheduler.runForMs(30_000);
+
+        assertThat(replicas.getFirst().getLog().getSizeBytes()).isLessThan(sizeBytes / 4);
+    }
+
+    @Test
+    void compactsALogWhoseSegmentBytesExceedsTheReserve() {
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
+        commitHalfSupersededKeys();
+
+        assertCompactionFreesDirectories(600);
+    }
+
+    @Test
+    void mergesNoSegmentsBeyondWhatTheReserveCanRewrite() {
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
+        setLeaseRenewal(true);
+        commitHalfSupersededKeys();
+
+        long reserveBytes = replicas.getFirst().storageConfig.segments().reservedDiskBytes();
+        assertThat(replicas.getFirst().getLog().getRanges().getCompactedEndOffset())
+                .isPositive();
+        assertThat(replicas.getFirst().getLog().getRanges().listHeldRanges())
+                .allMatch(held -> held.sizeBytes() <= reserveBytes / 4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "full-directory-cannot-rewrite-large-segments", withExceptions = AssertionError.class)
+    void compactsLargeSegmentsFromBeforeTheTopicWasCompacted() {
+        configureTopic(Map.of("segment.bytes", "200000"));
+        commitHalfSupersededKeys();
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
+
+        assertCompactionFreesDirectories(600);
+    }
+
+    private void configureTopic(Map<String, String> settings) {
+        cluster.topicConfig = TopicConfig.create(settings, Map.of());
+        cluster.publishImage();
+        setLeaseRenewal(false);
+    }
+
+    private void commitHalfSupersededKeys() {
+        commitKeys(IntStream.range(0, 2_000).map(index -> index / 2));
+    }
+
+    private void fillDirectories() {
         replicas.forEach(TestBroker::reduceFreeSpaceToReserve);
         cluster.waitUntil(
                 () -> replicas.stream().allMatch(broker -> broker.directory.getHealth() == DirectoryHealth.FULL));
+    }
+
+    private void assertCompactionFreesDirectories(int minRemovedCount) {
+        long sizeBytes = replicas.getFirst().getLog().getSizeBytes();
+        fillDirectories();
 
         setLeaseRenewal(true);
         cluster.scheduler.runForMs(30_000);
 
         assertThat(replicas).map(broker -> broker.directory.getHealth()).containsOnly(DirectoryHealth.HEALTHY);
-        assertThat(replicas.getFirst().getLog().getSizeBytes()).isLessThan(sizeBytes - 300 * TestBroker.BATCH_SIZE);
+        assertThat(replicas.getFirst().getLog().getSizeBytes())
+                .isLessThan(sizeBytes - (long) minRemovedCount * TestBroker.BATCH_SIZE);
         assertThat(replicas.getFirst().getLog().getStartOffset()).isZero();
     }
 

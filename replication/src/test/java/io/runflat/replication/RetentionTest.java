@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WorkClass;
 import java.nio.file.Path;
 import java.util.List;
@@ -167,6 +168,7 @@ class RetentionTest {
         for (TestBroker broker : replicas) {
             // The map takes 192 keys, so the second pass ends 16 records before the end of the log.
             broker.keyMapBytes = 5_000;
+            broker.storageConfig = withReserve(broker.storageConfig, 4 * 45_000);
             broker.renewsLease = false;
             broker.crash();
             broker.start();
@@ -185,6 +187,23 @@ class RetentionTest {
         cluster.scheduler.runForMs(60_000);
 
         assertThat(first.getLog().getStartOffset()).isBetween(1L, 300L);
+    }
+
+    private static StorageConfig withReserve(StorageConfig config, long reservedDiskBytes) {
+        StorageConfig.Segments segments = config.segments();
+        return new StorageConfig(
+                config.memory(),
+                config.wal(),
+                new StorageConfig.Segments(
+                        segments.ioBytes(),
+                        segments.flushRunBytes(),
+                        segments.relogLimitBytes(),
+                        segments.maxFileSyncCount(),
+                        segments.indexIntervalBytes(),
+                        reservedDiskBytes),
+                config.sharing(),
+                config.timing(),
+                config.scrub());
     }
 
     /** The budget applies only beside live traffic. */

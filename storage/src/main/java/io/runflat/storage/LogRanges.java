@@ -50,6 +50,12 @@ public interface LogRanges {
     /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
     RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);
 
+    /**
+     * Returns {@code segment.bytes}, or for a compacted log at most a quarter of the directory's reserve: a full directory
+     * frees a segment only once the replacement fits into half of the reserve.
+     */
+    long getMaxSegmentBytes();
+
     /** Tells the expiry listener that compaction would leave {@code retention.bytes} after {@code endOffset}. */
     void reportExpiry(long endOffset);
 

@@ -207,7 +207,8 @@ final class CompactionPass {
                     : new OutputSegment(
                             log.getRanges().createWriter(chunk.startOffset(), Long.MAX_VALUE, worker.getWorkClass()),
                             plan,
-                            config);
+                            config,
+                            log.getRanges().getMaxSegmentBytes());
             segment = target;
             target.addOutput(input, output);
             worker.writtenBytes.add(output.batches().readableBytes());

@@ -176,8 +176,9 @@ final class CompactionPlanner {
         for (HeldRange held : section) {
             OffsetRange range = held.range();
             if (range.endOffset() > cleanOffset) {
-
+                // A full directory receives no write that would end the newest segment.
                 boolean isActive = range.endOffset() == heldEndOffset
+                        && !isDirectoryFull
                         && !held.times().compaction().isCompacted()
                         && !isOlderThan(held, Math.min(policy.getMaxWaitMs(), segmentMs))
                         && range.startOffset() >= requestedOffset;

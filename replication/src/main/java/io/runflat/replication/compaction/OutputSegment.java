@@ -16,6 +16,7 @@ final class OutputSegment {
     private final CompactionPlan plan;
     private final TopicConfig config;
     private final CleanupPolicy policy;
+    private final long maxSizeBytes;
     private long sizeBytes;
     private long writeTimeMs;
     private long cleanOffset = Long.MAX_VALUE;
@@ -23,7 +24,8 @@ final class OutputSegment {
     private long tombstoneTimeMs = CompactionState.NO_TOMBSTONES;
     private boolean hasNewTombstones;
 
-    OutputSegment(RangeWriter writer, CompactionPlan plan, TopicConfig config) {
+    OutputSegment(RangeWriter writer, CompactionPlan plan, TopicConfig config, long maxSizeBytes) {
+        this.maxSizeBytes = maxSizeBytes;
         this.writer = writer;
         this.plan = plan;
         this.config = config;
@@ -55,7 +57,7 @@ final class OutputSegment {
                         ? state.tombstoneTimeMs()
                         : CompactionState.NO_TOMBSTONES;
         long timeMs = getTombstoneTimeMs(nowMs);
-        return sizeBytes + next.sizeBytes() <= config.segmentBytes()
+        return sizeBytes + next.sizeBytes() <= maxSizeBytes
                 && (timeMs == CompactionState.NO_TOMBSTONES
                         || nextTimeMs == CompactionState.NO_TOMBSTONES
                         || isSameInterval(timeMs, nextTimeMs, policy.deleteRetentionMs()))

@@ -61,6 +61,14 @@ final class JournaledLog {
         return config;
     }
 
+    /** See {@link io.runflat.storage.LogRanges#getMaxSegmentBytes}. */
+    long getMaxSegmentBytes() {
+        long reserveBytes = shard.services.context().config().segments().reservedDiskBytes();
+        return config.isCompacted() && reserveBytes > 0
+                ? Math.min(config.segmentBytes(), reserveBytes / 4)
+                : config.segmentBytes();
+    }
+
     void setConfig(LogConfig newConfig) {
         config = newConfig;
     }

@@ -96,6 +96,11 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
+    public long getMaxSegmentBytes() {
+        return log.getMaxSegmentBytes();
+    }
+
+    @Override
     public long getMinAgeMs(long endOffset) {
         return log.commitTimes.getMinAgeMs(endOffset);
     }

@@ -46,8 +46,7 @@ final class SegmentFlusher {
     }
 
     void flushIfRunIsComplete(JournaledLog log) {
-        long runBytes =
-                Math.min(config.segments().flushRunBytes(), log.getConfig().segmentBytes());
+        long runBytes = Math.min(config.segments().flushRunBytes(), log.getMaxSegmentBytes());
         if (log.state.tail.getFlushableBytes() >= runBytes) {
             requestFlush(log);
         }
@@ -176,7 +175,7 @@ final class SegmentFlusher {
     private long getSegmentLimitBytes(JournaledLog log) {
         long backlogShareBytes = log.state.tail.getFlushableBytes() / MAX_BACKLOG_SEGMENT_COUNT;
         return Math.max(
-                log.getConfig().segmentBytes(),
+                log.getMaxSegmentBytes(),
                 Math.min(backlogShareBytes, config.segments().flushRunBytes()));
     }
 
