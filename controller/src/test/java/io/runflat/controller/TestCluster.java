@@ -57,6 +57,7 @@ final class TestCluster {
     final Map<Integer, SimulatedProcess> controllerProcesses = new TreeMap<>();
     final List<String> controllerErrors = new ArrayList<>();
     Long brokerHeapBytes;
+    long sessionTimeoutMs = ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS;
     long recoveryWaitMs = ControllerConfig.DEFAULT_RECOVERY_WAIT_MS;
     long acceptedLossVersion;
     List<Integer> unopenedDirectoryIndexes = List.of();
@@ -111,7 +112,7 @@ final class TestCluster {
                                     nodeId,
                                     clusterId,
                                     configuredVoters,
-                                    ControllerConfig.DEFAULT_SESSION_TIMEOUT_MS,
+                                    sessionTimeoutMs,
                                     recoveryWaitMs,
                                     ControllerConfig.DEFAULT_PLACEMENT_WIDTH,
                                     /* autoLeaderRebalance= */ true,

@@ -58,6 +58,20 @@ class TopicRecreationTest {
         assertThat(cluster.scheduler.getNowMs() - startTimeMs).isBetween(1_000L, 2_000L);
     }
 
+    /** A refused probe fences the leader at once, but a firewall can cause one while the leader's lease of 6 s continues. */
+    @Test
+    void acknowledgesNoDeletionDuringTheControllerLeaseOfAFencedLeader() {
+        cluster.sessionTimeoutMs = 9_000;
+        cluster.restartControllers(cluster.log, TestCluster.CLUSTER_ID);
+        cluster.scheduler.runForMs(5_000);
+        cluster.crashBroker(1);
+        long startTimeMs = cluster.scheduler.getNowMs();
+        cluster.waitUntil(() -> cluster.isFenced(1), 3_000);
+
+        assertThat(cluster.send(deletion).outcomes()).containsExactly(Outcome.SUCCESS);
+        assertThat(cluster.scheduler.getNowMs() - startTimeMs).isBetween(6_000L, 10_000L);
+    }
+
     @Test
     void keepsTheNameReservedAcrossControllerFailover() {
         deleteWithIsolatedIsr();

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * for those of a successor. The response to the deletion waits for the same condition.
  *
  * <p>A leader needs no controller while its whole ISR follows it. So a deletion is in effect only once one member of each
- * ISR has applied it, has restarted or was unregistered, and the leader's evidence of that member has expired.
+ * ISR has applied it, has restarted or was unregistered, and the leader's evidence of that member has expired, as has
+ * each lease that a controller granted before the deletion.
  */
 public final class TopicTombstones {
     /** Exceeds the time for which a follower's response confirms a leadership. */
@@ -29,6 +30,7 @@ public final class TopicTombstones {
     private static final class Tombstone {
         private final MetadataRecord.TopicTombstone record;
         private final long version;
+        private long ageMs;
         private long graceElapsedMs;
 
         Tombstone(MetadataRecord.TopicTombstone record, long version) {
@@ -119,10 +121,17 @@ public final class TopicTombstones {
         for (Tombstone tombstone : List.copyOf(tombstones.values())) {
             boolean applied = tombstone.record.isrs().stream().allMatch(isr -> isAppliedByAnyMember(tombstone, isr));
             tombstone.graceElapsedMs = applied ? tombstone.graceElapsedMs + elapsedMs : 0;
-            if (tombstone.graceElapsedMs >= GRACE_PERIOD_MS) {
+            tombstone.ageMs += elapsedMs;
+            if (tombstone.graceElapsedMs >= GRACE_PERIOD_MS && !hasOutdatedLease(tombstone)) {
                 removeTombstone(tombstone);
             }
         }
+    }
+
+    private boolean hasOutdatedLease(Tombstone tombstone) {
+        return state.getBrokers().stream()
+                .anyMatch(broker -> getAppliedVersion(broker.id()) < tombstone.version
+                        && brokers.mayHoldLease(broker.id(), tombstone.ageMs));
     }
 
     private void removeTombstone(Tombstone tombstone) {

@@ -78,6 +78,11 @@ public final class BrokerControl {
         return getSession(brokerId).isUnresponsive();
     }
 
+    /** Returns whether a lease that is at least {@code minAgeMs} old may still be valid. Fencing does not end a lease. */
+    public boolean mayHoldLease(int brokerId, long minAgeMs) {
+        return Math.max(minAgeMs, getSession(brokerId).getSilenceMs()) < sessionTimeoutMs;
+    }
+
     public boolean hasUnresponsiveBroker() {
         return sessions.values().stream().anyMatch(BrokerSession::isUnresponsive);
     }
