@@ -4,7 +4,7 @@
 
 **Cause.** The search waited only for the brokers of the restored metadata. Its minimum number of logs was meant to cover the others, but outdated logs met it.
 
-**Fix.** Each directory stores the IDs of the registered brokers in its identity file, and keeps unregistered ones while logs are retained or searched. A broker reports them with its search, which waits for all of them, and for any broker that the active controller has refused.
+**Fix.** Each directory stores the IDs of the registered brokers in its identity file, and keeps unregistered ones while logs are retained or searched. A broker reports them with its search, which waits for all of them, and for any broker that the active controller has refused. `recovery.election.wait.ms`, which had the same effect, no longer ends a search.
 
 **Tests.** `MetadataLossIT.logSearchWaitsForBrokersThatTheLostEntriesRegistered`, `LogSearchTest`, `RecoveryTest.knownBrokerIdsSurvivePowerLoss`. Neither the simulator nor the models in `spec/` lose committed metadata.
 

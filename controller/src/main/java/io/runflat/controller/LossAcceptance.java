@@ -18,9 +18,6 @@ import org.slf4j.LoggerFactory;
 final class LossAcceptance {
     private static final Logger LOG = LoggerFactory.getLogger(LossAcceptance.class);
 
-    /** Skips the leader and partition epochs that the lost entries may have assigned. */
-    private static final int EPOCH_MARGIN = 1 << 20;
-
     /** Skips the producer IDs that the lost entries may have allocated. */
     private static final long PRODUCER_ID_MARGIN = 1L << 40;
 
@@ -44,7 +41,8 @@ final class LossAcceptance {
                 new TreeMap<>(state.getBrokerOverrides().getValues(BrokerOverrides.CLUSTER_DEFAULT));
         defaults.put(BrokerSetting.RETAIN_UNASSIGNED_LOGS.getName(), "true");
         writer.writeRecord(new MetadataRecord.BrokerConfig(BrokerOverrides.CLUSTER_DEFAULT, defaults));
-        writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(state.getInitialLeaderEpoch() + EPOCH_MARGIN));
+        writer.writeRecord(new MetadataRecord.InitialLeaderEpoch(
+                state.getInitialLeaderEpoch() + PartitionChange.LOST_EPOCH_MARGIN));
         // The first allocation starts at a random ID anyway.
         if (state.getNextProducerId() >= AllocateProducerIdsRequest.MIN_PRODUCER_ID) {
             long skippedIdCount = PRODUCER_ID_MARGIN + config.acceptedLossVersion() * PRODUCER_IDS_PER_VERSION;
@@ -54,7 +52,7 @@ final class LossAcceptance {
         PartitionControl partitions = new PartitionControl(writer, config.substitutes());
         state.forEachPartition((partitionId, partition) -> {
             PartitionChange change = new PartitionChange(partition);
-            change.startLogSearch(EPOCH_MARGIN);
+            change.startLogSearch(PartitionChange.LOST_EPOCH_MARGIN);
             partitions.writeChange(partitionId, change);
         });
         writer.acceptLoss(config.acceptedLossVersion());

@@ -227,6 +227,42 @@ class LogSearchTest {
         assertThat(cluster.getPartition(movedId).leader()).isEqualTo(4);
     }
 
+    @Test
+    void electionTimeoutDoesNotEndASearch() {
+        cluster.recoveryWaitMs = 1_000;
+        acceptLoss();
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        reportLog(partitionId, 2, new LogPosition(0, 5));
+        completeSearch(1, 2, 3);
+        cluster.scheduler.runForMs(RecoveryElectionTest.OBSERVATION_MS);
+
+        assertThat(cluster.getPartition(partitionId).recovering()).isTrue();
+        assertThat(queryAwaitedBrokers()).containsExactly(4);
+    }
+
+    /** The lost entries include an earlier acceptance, and elections whose leaders wrote no marker. */
+    @Test
+    void leaderEpochExceedsTheLostEpochsThatNoLogHas() {
+        int storedEpoch = cluster.getPartition(partitionId).leaderEpoch() + 1;
+        reportLog(partitionId, 1, new LogPosition(storedEpoch, 5));
+        completeSearch(1, 2, 3, 4);
+
+        assertThat(cluster.getPartition(partitionId).leaderEpoch()).isGreaterThan(storedEpoch + 1_000);
+    }
+
+    @Test
+    void reassignmentKeepsTheLogsThatTheSearchFound() {
+        reportLog(partitionId, 3, new LogPosition(2, 99));
+        reportLog(partitionId, 4, new LogPosition(2, 100));
+        completeSearch(1, 2, 3, 4);
+
+        cluster.send(new AlterReassignmentsRequest(
+                List.of(new AlterReassignmentsRequest.Reassignment(partitionId, List.of(4, 1))), true));
+
+        assertThat(cluster.getPartition(partitionId).targetReplicas()).containsExactly(4, 1);
+        assertThat(cluster.getPartition(partitionId).replicas()).contains(3);
+    }
+
     private void restartWithKnownBrokers(int brokerId, Integer... knownBrokerIds) {
         TestDirectory directory = cluster.getBroker(brokerId).directory.createCopy();
         directory.knownBrokerIds = List.of(knownBrokerIds);

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** The next state of a partition while it is being decided. {@link #buildPartition} derives the epochs. */
 public final class PartitionChange {
+    /** Skips the leader and partition epochs that lost entries may have assigned. */
+    public static final int LOST_EPOCH_MARGIN = 1 << 20;
+
     private final PartitionInfo previous;
     private List<Integer> replicas;
     private List<DirectoryId> directories;

@@ -88,7 +88,7 @@ public final class RecoveryElections {
         /** The time since the election first had enough intact answers, or -1. */
         private long waitedMs = -1;
 
-        private long ageMs;
+        private long searchedMs;
         private boolean waitReported;
         private boolean missingLogsReported;
 
@@ -188,25 +188,23 @@ public final class RecoveryElections {
         if (election.waitedMs >= 0) {
             election.waitedMs += elapsedMs;
         }
-        election.ageMs += elapsedMs;
         List<Candidate> candidates = collectCandidates(partition, election);
+        if (partition.isSearchingLogs()) {
+            election.searchedMs += elapsedMs;
+            return advanceSearch(partitionId, partition, election, candidates);
+        }
         if (!hasQuorum(partition, candidates)) {
-            if (partition.isSearchingLogs() && election.ageMs >= REPORT_DELAY_MS) {
-                reportMissingLogs(partitionId, partition, election, candidates);
-            }
             return false;
         }
         // The brokers' own times carry the wait across a change of the active controller.
         election.waitedMs = Math.max(
                 election.waitedMs,
                 candidates.stream().mapToLong(Candidate::waitedMs).min().orElse(0));
-        boolean isSafe = partition.isSearchingLogs()
-                ? searchProgress.isComplete(election.metadataVersion)
-                : findPossibleCopies(partition, election, candidates).stream()
-                                .map(partition::getSlot)
-                                .distinct()
-                                .count()
-                        < Math.max(1, partition.recoveryMinInsyncReplicas() - 1);
+        boolean isSafe = findPossibleCopies(partition, election, candidates).stream()
+                        .map(partition::getSlot)
+                        .distinct()
+                        .count()
+                < Math.max(1, partition.recoveryMinInsyncReplicas() - 1);
         if (!isSafe && !hasTimedOut(partition, election, candidates)) {
             if (election.waitedMs >= REPORT_DELAY_MS) {
                 reportWait(partitionId, election, () -> findPossibleCopies(partition, election, candidates));
@@ -214,8 +212,21 @@ public final class RecoveryElections {
             return false;
         }
         CodeProbes.recordHit(isSafe ? "controller.recovery_with_all_answers" : "controller.recovery_after_wait");
-        partitions.writeChange(partitionId, createElection(partition, candidates, partition.isSearchingLogs()));
+        partitions.writeChange(partitionId, createElection(partition, candidates, /* isForced= */ false));
         return true;
+    }
+
+    /** No timeout applies, since one absent broker may hold any number of acknowledged records. */
+    private boolean advanceSearch(
+            PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
+        if (searchProgress.isComplete(election.metadataVersion) && hasQuorum(partition, candidates)) {
+            partitions.writeChange(partitionId, createElection(partition, candidates, /* isForced= */ true));
+            return true;
+        }
+        if (election.searchedMs >= REPORT_DELAY_MS) {
+            reportSearchWait(partitionId, partition, election, candidates);
+        }
+        return false;
     }
 
     private List<Integer> findPossibleCopies(PartitionInfo partition, Election election, List<Candidate> candidates) {
@@ -250,7 +261,7 @@ public final class RecoveryElections {
         }
     }
 
-    private void reportMissingLogs(
+    private void reportSearchWait(
             PartitionId partitionId, PartitionInfo partition, Election election, List<Candidate> candidates) {
         if (!searchProgress.isComplete(election.metadataVersion)) {
             reportWait(partitionId, election, () -> findPossibleCopies(partition, election, candidates));
@@ -381,7 +392,12 @@ public final class RecoveryElections {
             // The winner may need the other logs for its absent ranges.
             change.addTemporaryReplicas(
                     candidates.stream().map(Candidate::brokerId).toList());
-            change.skipEpochsThrough(winner.position().epoch());
+            // Only the leader can drop a replica that was ever admitted.
+            candidates.stream()
+                    .filter(Candidate::intact)
+                    .forEach(candidate -> change.setDirectoryId(candidate.brokerId(), DirectoryId.REVOKED));
+            // Clients may have seen later epochs than any log has, and ignore metadata with a lower one.
+            change.skipEpochsThrough(winner.position().epoch() + PartitionChange.LOST_EPOCH_MARGIN);
         }
         change.setDirectoryId(winner.brokerId(), winner.directoryId());
         change.setComplete(winner.brokerId(), winner.complete());
