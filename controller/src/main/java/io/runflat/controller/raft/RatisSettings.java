@@ -53,8 +53,10 @@ final class RatisSettings {
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 2048));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4 << 20));
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));
-        Log.setSegmentCacheNumMax(properties, 2);
-        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
+        // An eviction deadlocks with the close that follows a failed write (RATIS-2719). Snapshots bound the log
+        // instead.
+        Log.setSegmentCacheNumMax(properties, Integer.MAX_VALUE);
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(Long.MAX_VALUE));
         Log.setPurgeGap(properties, 1);
         Log.setPurgeUptoSnapshotIndex(properties, true);
         Write.setElementLimit(properties, MAX_PENDING_ENTRY_COUNT);

@@ -15,7 +15,7 @@ import org.apache.ratis.util.LifeCycle;
 final class RatisShutdown {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
-    /** Ratis can deadlock while it closes its log (RATIS-2719). */
+    /** A member that never stops could never be elected, so the process exits instead. */
     private static final long TIMEOUT_MS = 30_000;
 
     private RatisShutdown() {}
