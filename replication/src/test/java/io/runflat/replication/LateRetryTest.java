@@ -60,6 +60,54 @@ class LateRetryTest {
     }
 
     @Test
+    void deletedBatchKeepsItsResultAfterNewBatchesFollowedItsRetry() {
+        useLogAppendTime();
+        ByteBuf batch = createBatch(1);
+        AppendResult original = retryAheadOfNewBatches(batch);
+        deleteRecords();
+
+        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
+        assertThat(cluster.getBroker(1).getLog().getEndOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void otherRecordsAtTheSequenceOfARetriedBatchAreRefused() {
+        retryAheadOfNewBatches(createBatch(1));
+        deleteRecords();
+
+        assertThat(sendBatch(cluster.getBroker(1).createBatch(-1, PRODUCER_ID, 0, 1)).error)
+                .isEqualTo(PartitionError.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "repeated-retry-of-a-deleted-batch-after-an-election",
+            withExceptions = AssertionError.class)
+    void deletedBatchKeepsItsResultOnANewLeaderAfterNewBatchesFollowedItsRetry() {
+        ByteBuf batch = createBatch(1);
+        retryAheadOfNewBatches(batch);
+        deleteRecords();
+        cluster.electLeader(2, List.of(1, 2, 3));
+        cluster.getBroker(2).clientsReverseRetries = true;
+
+        assertThat(sendBatch(batch).error).isEqualTo(PartitionError.NONE);
+    }
+
+    /** Like a Java producer that gets no success for sequence 1, but for the four after it, and sends four more behind the retry. */
+    private AppendResult retryAheadOfNewBatches(ByteBuf batch) {
+        cluster.getBroker(1).clientsReverseRetries = true;
+        sendBatch(createBatch(0));
+        AppendResult original = sendBatch(batch);
+        for (int sequence = 2; sequence < 10; sequence++) {
+            if (sequence == 6) {
+                sendBatch(batch);
+            }
+            sendBatch(createBatch(sequence));
+        }
+        return original;
+    }
+
+    @Test
     void deletedBatchKeepsItsLogAppendTime() {
         useLogAppendTime();
         ByteBuf batch = createBatch(0);

@@ -14,11 +14,16 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RememberedBatch;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** The part of {@link AdmissionRules} that compares an idempotent batch with the log, to decide whether it is a retry. */
 final class RetryRules {
     private static final int MAX_SUSPENDED_COUNT = 64;
+    private static final int MAX_LAST_RETRY_COUNT = 1_024;
     private static final Reject TIMED_OUT = new Reject(PartitionError.REQUEST_TIMED_OUT);
+
+    /** {@code original} is valid only in {@code leaderEpoch}, because a later leader may truncate it. */
+    private record LastRetry(BatchIdentity identity, int leaderEpoch, RememberedBatch original) {}
 
     private final ReplicaState replica;
     private final PartitionLog log;
@@ -26,6 +31,9 @@ final class RetryRules {
 
     /** The searches that have outlasted their requests. The next attempt continues them. */
     private final SequencedMap<BatchIdentity, ExpiredBatchSearch> suspendedSearches = new LinkedHashMap<>(0);
+
+    /** The Java producer sends new batches behind its last retry. They evict it from the last five, and it may be retried again. */
+    private final SequencedMap<Long, LastRetry> lastRetriesByProducerId = new LinkedHashMap<>(0);
 
     RetryRules(ReplicaState replica, Runnable resumeLater) {
         this.replica = replica;
@@ -47,6 +55,9 @@ final class RetryRules {
             long knownOffset = isRemembered ? classification : StoredBatchSearch.UNKNOWN_OFFSET;
             search = new StoredBatchSearch(log, batch, knownOffset, leader.getEpoch());
             batch.search = search;
+            if (isRemembered && sendsOldRetries(batch)) {
+                recordRetry(batch, leader);
+            }
         }
         // One search of each kind at a time bounds the partition's reads.
         Wait reason = isRemembered ? Wait.STORED_BATCH : Wait.LOG_SEARCH;
@@ -69,15 +80,37 @@ final class RetryRules {
      */
     private Decision decideRemovedBatch(
             IncomingBatch batch, boolean isRemembered, StoredBatchSearch search, Leader leader) {
-        RememberedBatch original = isRemembered || (batch.origin != null && batch.origin.reversesRetries())
-                ? log.getProducerHistory().findBatch(batch.source, batch.index)
-                : null;
+        RememberedBatch original = isRemembered || sendsOldRetries(batch) ? findOriginal(batch, leader) : null;
         return original == null
                 ? rejectConflict()
                 : new Duplicate(
                         leader,
                         original.baseOffset(),
                         Math.max(original.logAppendTimeMs(), search.getLogAppendTimeMs()));
+    }
+
+    private static boolean sendsOldRetries(IncomingBatch batch) {
+        return batch.origin != null && batch.origin.reversesRetries();
+    }
+
+    private void recordRetry(IncomingBatch batch, Leader leader) {
+        RememberedBatch original = findOriginal(batch, leader);
+        if (original != null) {
+            lastRetriesByProducerId.putLast(
+                    batch.identity.producerId(), new LastRetry(batch.identity, leader.getEpoch(), original));
+            if (lastRetriesByProducerId.size() > MAX_LAST_RETRY_COUNT) {
+                lastRetriesByProducerId.pollFirstEntry();
+            }
+        }
+    }
+
+    private @Nullable RememberedBatch findOriginal(IncomingBatch batch, Leader leader) {
+        LastRetry last = lastRetriesByProducerId.get(batch.identity.producerId());
+        return last != null
+                        && last.leaderEpoch() == leader.getEpoch()
+                        && last.identity().equals(batch.identity)
+                ? last.original()
+                : log.getProducerHistory().findBatch(batch.source, batch.index);
     }
 
     /** Decides a batch of an unknown producer that is otherwise ready to be appended. */
