@@ -3,7 +3,9 @@ package io.runflat.replication;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WorkClass;
@@ -187,6 +189,49 @@ class RetentionTest {
         cluster.scheduler.runForMs(60_000);
 
         assertThat(first.getLog().getStartOffset()).isBetween(1L, 300L);
+    }
+
+    @Test
+    void backlogThatCompactsBelowRetentionBytesIsNotDeleted() {
+        compactBacklogWithTombstones(1 << 20);
+        assertStartOffsets(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "retention-bytes-of-a-partly-compacted-backlog", withExceptions = AssertionError.class)
+    void backlogThatCompactsBelowRetentionBytesInSeveralPassesIsNotDeleted() {
+        // The map takes 192 keys, so the first pass reaches no tombstone.
+        compactBacklogWithTombstones(5_000);
+        assertStartOffsets(0);
+    }
+
+    /** Writes 44,200 bytes of values, and then 15,180 bytes of tombstones for all keys but the first. */
+    private void compactBacklogWithTombstones(int keyMapBytes) {
+        for (TestBroker broker : replicas) {
+            broker.keyMapBytes = keyMapBytes;
+            broker.crash();
+            broker.start();
+        }
+        cluster.electLeader(1, List.of(1, 2, 3));
+        writeWithoutCompaction(IntStream.range(-1, 220));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "segment.ms", "5000",
+                "retention.bytes", "20000"));
+        int sizeBytes = RecordBatches.HEADER_SIZE + Long.BYTES;
+        for (int key = 0; key < 220; key++) {
+            ByteBuf batch = first.createBatch(encodeRecord(key, TestRecordFilter.TOMBSTONE), -1, -1, -1)
+                    .copy(0, sizeBytes);
+            batch.setInt(Long.BYTES, sizeBytes - Long.BYTES - Integer.BYTES);
+            RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, RecordBatches.getMaxTimestamp(batch, 0));
+            first.execute(() -> first.getPartition().append(batch, 0, sizeBytes, 30_000, (_, _) -> {}));
+            cluster.scheduler.runForMs(10);
+        }
+        assertThat(first.getLog().getCommittedOffset()).isEqualTo(441);
+        cluster.scheduler.runForMs(10_000);
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
     }
 
     private static StorageConfig withReserve(StorageConfig config, long reservedDiskBytes) {
