@@ -5,7 +5,7 @@ The other [known issues](../README.md#known-issues) have entries of their own.
 
 | Bug | Test | Why it is open |
 |---|---|---|
-| An isolated ISR keeps revoked ACLs and credentials, and a topic whose deletion timed out | None: it is the specified behavior without controllers | It cannot tell its isolation from an outage of the controllers. Requiring a lease would stop all writes in that outage |
+| An isolated ISR keeps revoked ACLs and credentials, and a topic whose deletion timed out | `ControllerOutageTest` | It cannot tell its isolation from an outage of the controllers. Requiring a lease would stop all writes in that outage |
 | A deleted topic's name stays reserved | `TopicRecreationTest` | The reservation keeps that ISR from serving beside a successor |
 | No write commits with no controller and one ISR member down | `ControllerOutageTest` | Only a controller can remove a member |
 | A position in a deleted topic is committed to its successor | `OffsetApisTest` | Refusing an old leader epoch would also refuse offsets that are copied from another cluster with their epochs, and those of Sarama, which sends epoch 0. Forcing a rebalance would make a consumer with `auto.offset.reset=latest` skip records |

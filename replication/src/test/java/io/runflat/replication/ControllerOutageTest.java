@@ -17,6 +17,21 @@ class ControllerOutageTest {
         cluster.proposalResult = ControllerError.TIMED_OUT;
     }
 
+    /** Only broker 4, which has no replica and no connection to the ISR, receives the deletion. */
+    @Test
+    @ExpectedToFail(value = "isolated-isr-serves-deleted-topic", withExceptions = AssertionError.class)
+    void isolatedIsrAcknowledgesNoWriteToADeletedTopic() {
+        cluster.isolate(4);
+        cluster.topicDeleted = true;
+        cluster.publishImage(4);
+        cluster.scheduler.runForMs(60_000);
+
+        TestBroker.AppendResult result = leader.append(1);
+        cluster.scheduler.runForMs(5_000);
+
+        assertThat(result.error).isNotEqualTo(PartitionError.NONE);
+    }
+
     @Test
     @ExpectedToFail(value = "no-controller-and-one-replica-down", withExceptions = AssertionError.class)
     void twoOfThreeIsrMembersCommitAWrite() {

@@ -2,7 +2,6 @@ package io.runflat.controller.placement;
 
 import static io.runflat.metadata.PartitionInfo.NO_BROKER;
 
-import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -73,7 +72,7 @@ public final class SubstitutePlacer {
         if (replicaCounts.isEmpty()) {
             state.forEachPartition((_, partition) -> partition.replicas().forEach(this::countReplica));
         }
-        return replicaCounts.getOrDefault(brokerId, 0) < ClusterCapacity.getMaxReplicaCount(state, brokerId);
+        return replicaCounts.getOrDefault(brokerId, 0) < BrokerHeap.getMaxReplicaCount(state, brokerId);
     }
 
     private void countReplica(int brokerId) {

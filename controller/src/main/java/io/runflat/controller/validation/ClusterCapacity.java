@@ -2,6 +2,7 @@ package io.runflat.controller.validation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.runflat.controller.placement.BrokerHeap;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.MetadataState;
@@ -14,7 +15,6 @@ import io.runflat.metadata.security.ScramCredential;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -23,17 +23,11 @@ import java.util.TreeMap;
  * cluster has accepted. A change that adds nothing always passes. One instance serves one request.
  */
 public final class ClusterCapacity {
-    /** A busy replica takes half of this, which leaves the rest of the heap to clients. */
-    static final long HEAP_BYTES_PER_REPLICA = 20 * 1024;
-
     /** The encoded metadata has less than 40% of its estimate, so a snapshot always fits into one message. */
     private static final long MAX_METADATA_BYTES = 256 << 20;
 
     private static final int CONTROLLER_HEAP_DIVISOR = 4;
     private static final int BROKER_HEAP_DIVISOR = 8;
-
-    /** For a broker of a release that does not report its heap: that of a machine with 2 GiB. */
-    private static final long UNREPORTED_HEAP_BYTES = 512 << 20;
 
     private static final int TOPIC_BYTES = 1024;
     private static final int PARTITION_BYTES = 256;
@@ -50,7 +44,7 @@ public final class ClusterCapacity {
         this.state = state;
         long limitBytes = Math.min(MAX_METADATA_BYTES, controllerHeapBytes / CONTROLLER_HEAP_DIVISOR);
         for (BrokerInfo broker : state.getBrokers()) {
-            limitBytes = Math.min(limitBytes, getHeapBytes(state, broker.id()) / BROKER_HEAP_DIVISOR);
+            limitBytes = Math.min(limitBytes, BrokerHeap.getHeapBytes(state, broker.id()) / BROKER_HEAP_DIVISOR);
         }
         maxMetadataBytes = limitBytes;
         for (TopicState topic : state.getTopics()) {
@@ -96,15 +90,15 @@ public final class ClusterCapacity {
         checkMetadata(estimatePartitions(partitionCount, replicationFactor));
         long freeCount = 0;
         for (BrokerInfo broker : state.getBrokers()) {
-            freeCount +=
-                    Math.max(0, getMaxReplicaCount(state, broker.id()) - replicaCounts.getOrDefault(broker.id(), 0));
+            freeCount += Math.max(
+                    0, BrokerHeap.getMaxReplicaCount(state, broker.id()) - replicaCounts.getOrDefault(broker.id(), 0));
         }
         long replicaCount = (long) partitionCount * replicationFactor;
         if (replicaCount > freeCount) {
             throw new RefusalException(
                     ControllerError.POLICY_VIOLATION,
                     "Cannot add " + replicaCount + " replicas: the brokers have capacity for " + freeCount
-                            + " more, at one replica per " + HEAP_BYTES_PER_REPLICA + " bytes of heap");
+                            + " more, at one replica per " + BrokerHeap.HEAP_BYTES_PER_REPLICA + " bytes of heap");
         }
     }
 
@@ -120,12 +114,12 @@ public final class ClusterCapacity {
         assignments.forEach(replicas -> replicas.forEach(id -> addedCounts.merge(id, 1, Integer::sum)));
         addedCounts.forEach((id, addedCount) -> {
             int currentCount = replicaCounts.getOrDefault(id, 0);
-            if (currentCount + addedCount > getMaxReplicaCount(state, id)) {
+            if (currentCount + addedCount > BrokerHeap.getMaxReplicaCount(state, id)) {
                 throw new RefusalException(
                         ControllerError.POLICY_VIOLATION,
                         "Cannot add " + addedCount + " replicas to broker " + id + ": it has " + currentCount
-                                + ", and its heap of " + getHeapBytes(state, id) + " bytes allows "
-                                + getMaxReplicaCount(state, id));
+                                + ", and its heap of " + BrokerHeap.getHeapBytes(state, id) + " bytes allows "
+                                + BrokerHeap.getMaxReplicaCount(state, id));
             }
         });
         reserveMetadata(byteCount);
@@ -144,14 +138,6 @@ public final class ClusterCapacity {
                     "Cannot add about " + byteCount + " bytes of metadata: the cluster has " + metadataBytes
                             + ", and its smallest heap allows " + maxMetadataBytes);
         }
-    }
-
-    public static long getMaxReplicaCount(MetadataState state, int brokerId) {
-        return getHeapBytes(state, brokerId) / HEAP_BYTES_PER_REPLICA;
-    }
-
-    private static long getHeapBytes(MetadataState state, int brokerId) {
-        return Objects.requireNonNullElse(state.getRegistration(brokerId).heapBytes(), UNREPORTED_HEAP_BYTES);
     }
 
     private static long estimateSecurityElement(String text) {
