@@ -50,6 +50,7 @@ final class GroupCoordinator {
     private final GroupMemory memory;
     private final Shard shard;
     private final BooleanSupplier hasLease;
+    private final Runnable onResigned;
     private final EventLoop loop;
     private final Partition partition;
     private final RandomGenerator random;
@@ -61,6 +62,7 @@ final class GroupCoordinator {
     private final ClusterClock clock;
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
+    private boolean wasLeader;
     private boolean refreshScheduled;
     private int lossReportedEpoch = -1;
     private int replayedForcedElectionEpoch = -1;
@@ -70,6 +72,7 @@ final class GroupCoordinator {
             GroupMemory memory,
             Shard shard,
             BooleanSupplier hasLease,
+            Runnable onResigned,
             Partition partition,
             ClusterClock clock,
             RandomGenerator random) {
@@ -77,6 +80,7 @@ final class GroupCoordinator {
         this.memory = memory;
         this.shard = shard;
         this.hasLease = hasLease;
+        this.onResigned = onResigned;
         this.loop = shard.getLoop();
         this.partition = partition;
         this.random = random;
@@ -198,7 +202,11 @@ final class GroupCoordinator {
 
     /** Follows the replica's role and log. Returns whether every committed entry is applied. */
     private boolean refreshState() {
-        boolean eligible = isLeader() && partition.isMarkerCommitted();
+        if (wasLeader && !isLeader()) {
+            onResigned.run();
+        }
+        wasLeader = isLeader();
+        boolean eligible = wasLeader && partition.isMarkerCommitted();
         if (leadership != null
                 && (!eligible || leadership.leaderEpoch() != partition.getInfo().leaderEpoch())) {
             LOG.debug(

@@ -169,6 +169,11 @@ public final class GroupCoordinators {
         collectGroups(0, new ArrayList<>(), callback);
     }
 
+    /** Returns whether this broker has stopped coordinating a partition of the offsets topic since the monotonic {@code timeNanos}. */
+    public boolean hasResignedSince(long timeNanos) {
+        return coordinatorsByShard.stream().anyMatch(coordinators -> coordinators.hasResignedSince(timeNanos));
+    }
+
     /**
      * Returns up to {@code maxCount} committed offsets of the groups that {@code shard} coordinates. For monitoring only,
      * because a replaced coordinator may return outdated ones. Call on that shard's loop.

@@ -29,6 +29,7 @@ final class ShardCoordinators {
     private final BooleanSupplier hasLease;
     private final ClusterClock clock;
     private final RandomGenerator random;
+    private volatile long lastResignationNanos = Long.MIN_VALUE;
 
     ShardCoordinators(
             GroupConfig config,
@@ -100,10 +101,19 @@ final class ShardCoordinators {
         return positions;
     }
 
+    /** Thread-safe. */
+    boolean hasResignedSince(long timeNanos) {
+        return lastResignationNanos >= timeNanos;
+    }
+
+    private void recordResignation() {
+        lastResignationNanos = shard.getLoop().getClock().getMonotonicNanos();
+    }
+
     private void addReplica(Partition partition) {
         if (partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            GroupCoordinator coordinator =
-                    new GroupCoordinator(config, memory, shard, hasLease, partition, clock, random);
+            GroupCoordinator coordinator = new GroupCoordinator(
+                    config, memory, shard, hasLease, this::recordResignation, partition, clock, random);
             coordinators.put(partition.getId(), coordinator);
             coordinator.start(() -> coordinators.remove(partition.getId(), coordinator));
         }

@@ -144,7 +144,7 @@ public final class GroupCluster {
         return log.batches.stream().map(batch -> batch.nioBuffer()).toList();
     }
 
-    void moveCoordinator(int brokerId) {
+    public void moveCoordinator(int brokerId) {
         log.electLeader(brokerId, 0);
         runForMs(10);
     }

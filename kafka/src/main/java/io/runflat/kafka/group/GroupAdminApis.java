@@ -17,6 +17,7 @@ import io.runflat.metadata.security.AclOperation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -112,11 +113,23 @@ final class GroupAdminApis implements ApiFamily {
         return described;
     }
 
+    /**
+     * A client merges one listing from each broker, and retries only those that fail with a retriable error. The groups of a partition
+     * that has left this broker since the first attempt may be in no listing, so the result is an error that is not retried.
+     */
     private void listGroups(ListGroupsRequestData request, RequestContext context) {
-        listings.requestResult(listing -> {
+        AtomicLong listingStartNanos = context.getListingStartNanos();
+        long startNanos = listingStartNanos.accumulateAndGet(context.getOrigin().readTimeNanos(), Math::min);
+        listings.requestResult(result -> {
+            GroupListing listing = result.error() == GroupError.NONE && coordinators.hasResignedSince(startNanos)
+                    ? new GroupListing(GroupError.NOT_COORDINATOR, List.of())
+                    : result;
             int groupCount = listing.groups().size();
             if (groupCount <= RequestContext.MAX_INLINE_ITEM_COUNT
                     || context.tryReserveHeap((long) groupCount * LISTING_ENTRY_BYTES)) {
+                if (result.error() == GroupError.NONE) {
+                    listingStartNanos.set(Long.MAX_VALUE);
+                }
                 context.buildResponse(groupCount, () -> createListResponse(request, context.getPermissions(), listing));
             } else {
                 context.sendResponse(

@@ -29,6 +29,7 @@ public final class ClientConnection {
     private final ClientActivity activity = new ClientActivity();
     private final HeldBatchMemory heldBatches;
     private final AtomicLong lastCommitTimeMs = new AtomicLong();
+    private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
 
     private Runnable closeListener = () -> {};
     private long lastReadNanos;
@@ -199,6 +200,10 @@ public final class ClientConnection {
 
     AtomicLong getLastCommitTimeMs() {
         return lastCommitTimeMs;
+    }
+
+    AtomicLong getListingStartNanos() {
+        return listingStartNanos;
     }
 
     long getSilenceStartVersion() {

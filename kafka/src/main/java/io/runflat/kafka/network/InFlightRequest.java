@@ -13,6 +13,7 @@ import io.runflat.metadata.security.QuotaKey;
 import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -129,6 +130,11 @@ public final class InFlightRequest implements RequestContext {
     @Override
     public CommitOrigin getCommitOrigin() {
         return new CommitOrigin(getOrigin(), connection.getLastCommitTimeMs());
+    }
+
+    @Override
+    public AtomicLong getListingStartNanos() {
+        return connection.getListingStartNanos();
     }
 
     @Override

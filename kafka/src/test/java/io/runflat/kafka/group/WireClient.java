@@ -27,6 +27,7 @@ final class WireClient {
     private final ApiRegistry registry = new ApiRegistry(() -> false);
 
     private final AtomicLong lastCommitTimeMs = new AtomicLong();
+    private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
     private long lastResponseNanos;
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
@@ -118,6 +119,11 @@ final class WireClient {
         @Override
         public CommitOrigin getCommitOrigin() {
             return new CommitOrigin(getOrigin(), lastCommitTimeMs);
+        }
+
+        @Override
+        public AtomicLong getListingStartNanos() {
+            return listingStartNanos;
         }
 
         @Override
