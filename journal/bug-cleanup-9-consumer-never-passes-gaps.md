@@ -7,6 +7,7 @@ A tester (a model) compacted 5,000 segments of one key. Fetches of offset 0 stay
 **Fix.** A result without records carries the last gap that was read. KafkaJS ignores it, so the session also continues after that gap if the client repeats
 its offset within one leader epoch.
 
-**Tests.** `FetchGapTest.sessionContinuesAfterGapsThatPrecedeASlowDiskRead`.
+**Tests.** `EmptiedSegmentsIT`, with a paced writer because [segments now grow with a backlog](bug-limits-10-small-segments-degrade-all-disks.md), and
+`FetchGapTest.sessionContinuesAfterGapsThatPrecedeASlowDiskRead`.
 
 **Cost.** None known. The emptied segments stay separate files until the next pass.
