@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Broker 1 has handed over to broker 2, and gets batches of a client that reverses its retries. */
 class ForwardingTest {
@@ -144,6 +145,18 @@ class ForwardingTest {
         formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
 
         cluster.waitForResult(second);
+        assertThat(leader.readCommitted()).containsExactly(1L, 2L);
+    }
+
+    /** A re-authentication, or a new connection's wait for its quota, can delay a request that long. */
+    @Test
+    @ExpectedToFail(value = "delayed-batch-is-overtaken", withExceptions = AssertionError.class)
+    void batchThatReachesTheFormerLeaderLateKeepsItsOrder() {
+        leader.appendFromClient(2, CONNECTION_ID);
+        cluster.scheduler.runForMs(150);
+        sendBatch(formerLeader, batch);
+        sendBatch(leader, batch);
+
         assertThat(leader.readCommitted()).containsExactly(1L, 2L);
     }
 
