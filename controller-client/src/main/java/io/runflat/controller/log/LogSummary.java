@@ -30,6 +30,12 @@ public record LogSummary(
         return lacksCommitOf(other) || other.lacksCommitOf(this) || history.hasTermConflict(other.history);
     }
 
+    /** For a log that continues to {@code endPosition} without a metadata entry. */
+    public LogSummary withPosition(Position endPosition) {
+        return new LogSummary(
+                formationId, endPosition, version, history, committedVersion, commitTerm, brokerIds, unfencedBrokerIds);
+    }
+
     public String describeHistory() {
         return "metadata version " + version + " of formation ID " + Long.toHexString(formationId) + " in term "
                 + position.term();

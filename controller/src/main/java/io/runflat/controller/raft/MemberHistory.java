@@ -63,7 +63,22 @@ final class MemberHistory {
 
     /** Both sides treat the exception like an unreachable peer. A peer of an earlier release sends no summary. */
     void checkPeer(@Nullable LogSummary peerSummary) throws IOException {
-        LogSummary own = getSummary();
+        checkSummaries(getSummary(), peerSummary);
+    }
+
+    /**
+     * The peer adopts the applied position of a status as a bound for its votes. That position can be at an entry of Raft
+     * itself, in a later term than the summary has, and must not belong to another history either.
+     */
+    static void checkStatus(MemberStatus status, @Nullable LogSummary peerSummary) throws IOException {
+        LogSummary own = status.summary();
+        if (own != null) {
+            checkSummaries(
+                    own.withPosition(Positions.getHigher(own.position(), status.appliedPosition())), peerSummary);
+        }
+    }
+
+    private static void checkSummaries(@Nullable LogSummary own, @Nullable LogSummary peerSummary) throws IOException {
         if (own != null && peerSummary != null && own.conflictsWith(peerSummary)) {
             throw new IOException("the logs have different histories: the receiver has " + own.describeHistory()
                     + ", and the sender " + peerSummary.describeHistory()

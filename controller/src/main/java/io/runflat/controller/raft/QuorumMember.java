@@ -255,10 +255,12 @@ final class QuorumMember {
         if (currentSupplier == null) {
             throw new IOException("The member is recovering its storage");
         }
-        history.checkPeer(request.summary());
         if (request.method() == Method.GET_STATUS) {
-            return PeerProtocol.STATUS_CODEC.encode(currentSupplier.get());
+            MemberStatus status = currentSupplier.get();
+            MemberHistory.checkStatus(status, request.summary());
+            return PeerProtocol.STATUS_CODEC.encode(status);
         }
+        history.checkPeer(request.summary());
         if (currentHandler == null) {
             throw new IOException("The member is waiting for the status of its peers");
         }
