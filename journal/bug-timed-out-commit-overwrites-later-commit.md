@@ -11,6 +11,10 @@ the older offset replaces the acknowledged one.
 If there is one, it waits for a close that may follow, as [admin requests](bug-retransmitted-admin-request.md) do, and drops the commit
 if the connection has closed. Later commits of that connection wait behind it.
 
+**A bug of that fix,** found by a tester (a model) with the Java consumer. A connection's own commits were told from others by the time of its last one, so a late commit
+of one partition let that of the next pass. `CommitPeriod` now excludes only the period of its own commits (`dropsLateCommitBehindOneOfAnotherPartition`, which fails without it).
+A commit that is read after the response to its predecessor still counts as new.
+
 **Rejected.** Dropping every commit of a closed connection loses the last commit of a client that exits without waiting. A retriable
 error for every conflict needs no wait, but `commitAsync` does not retry.
 

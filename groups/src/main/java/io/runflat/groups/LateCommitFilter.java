@@ -6,6 +6,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.CommitOrigin;
+import io.runflat.groups.model.CommitPeriod;
 import io.runflat.groups.model.CommitRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -13,7 +14,7 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /**
  * Keeps an offset commit that its client has abandoned from overwriting a later one. A commit has no sequence number, but it
@@ -31,7 +32,7 @@ final class LateCommitFilter {
     private final GroupLogReplayer replayer;
 
     /** By connection: a conflicting commit that waits for a possible close, and the commits behind it. */
-    private final IdentityHashMap<AtomicLong, Queue<Commit>> heldCommits = new IdentityHashMap<>();
+    private final IdentityHashMap<CommitPeriod, Queue<Commit>> heldCommits = new IdentityHashMap<>();
 
     /** The last admitted commit of each offset, until the store has it. */
     private final Map<OffsetKey, CommitOrigin> incompleteCommits = new HashMap<>();
@@ -43,7 +44,7 @@ final class LateCommitFilter {
     }
 
     void submitCommit(Commit commit) {
-        AtomicLong connection = commit.origin().lastCommitTimeMs();
+        CommitPeriod connection = commit.origin().period();
         Queue<Commit> queue = heldCommits.computeIfAbsent(connection, _ -> new ArrayDeque<>());
         queue.add(commit);
         if (queue.size() == 1) {
@@ -57,7 +58,7 @@ final class LateCommitFilter {
         }
     }
 
-    private void drainQueue(AtomicLong connection, Queue<Commit> queue) {
+    private void drainQueue(CommitPeriod connection, Queue<Commit> queue) {
         while (!queue.isEmpty()) {
             Commit commit = queue.element();
             boolean conflicting = hasConflict(commit.request(), commit.origin());
@@ -80,23 +81,28 @@ final class LateCommitFilter {
         for (PartitionId partitionId : commit.request().offsets().keySet()) {
             incompleteCommits.put(new OffsetKey(commit.request().groupId(), partitionId), commit.origin());
         }
+        long startMs = clock.estimateWriteTimeMs();
         commit.onAdmitted().run();
-        commit.origin().lastCommitTimeMs().accumulateAndGet(clock.estimateWriteTimeMs(), Math::max);
+        commit.origin().period().addCommit(getSilenceStartMs(commit.origin()), startMs, clock.estimateWriteTimeMs());
+    }
+
+    private long getSilenceStartMs(CommitOrigin origin) {
+        long maxAgeNanos = loop.getClock().getMonotonicNanos()
+                - origin.request().readTimeNanos()
+                + origin.request().silenceNanos();
+        return clock.estimateWriteTimeMs() - TimeUnit.NANOSECONDS.toMillis(maxAgeNanos);
     }
 
     @SuppressWarnings("ReferenceEquality")
     private boolean hasConflict(CommitRequest request, CommitOrigin origin) {
-        long maxAgeNanos = loop.getClock().getMonotonicNanos()
-                - origin.request().readTimeNanos()
-                + origin.request().silenceNanos();
-        long orderedUntilMs = Math.max(
-                clock.estimateWriteTimeMs() - TimeUnit.NANOSECONDS.toMillis(maxAgeNanos),
-                origin.lastCommitTimeMs().get());
+        long silenceStartMs = getSilenceStartMs(origin);
+        LongPredicate isConflictingTime =
+                timeMs -> timeMs > silenceStartMs && !origin.period().containsTime(timeMs);
         StoredGroup stored = replayer.getStore().findGroup(request.groupId());
         for (PartitionId partitionId : request.offsets().keySet()) {
             CommitOrigin incomplete = incompleteCommits.get(new OffsetKey(request.groupId(), partitionId));
-            if ((incomplete != null && incomplete.lastCommitTimeMs() != origin.lastCommitTimeMs())
-                    || (stored != null && stored.hasCommitAfter(partitionId, orderedUntilMs))) {
+            if ((incomplete != null && incomplete.period() != origin.period())
+                    || (stored != null && stored.hasCommitAt(partitionId, isConflictingTime))) {
                 return true;
             }
         }

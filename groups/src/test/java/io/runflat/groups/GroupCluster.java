@@ -12,6 +12,7 @@ import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.groups.model.CommitOrigin;
+import io.runflat.groups.model.CommitPeriod;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupConfig;
@@ -39,7 +40,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Three simulated brokers that share a {@link FakeLog}. Broker 0 leads at first. */
@@ -67,7 +67,7 @@ public final class GroupCluster {
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final List<GroupCoordinators> brokers = new ArrayList<>();
-    private final AtomicLong lastCommitTimeMs = new AtomicLong();
+    private final CommitPeriod commitPeriod = new CommitPeriod();
     private final List<Shards> shards = new ArrayList<>();
 
     public GroupCluster(long seed) {
@@ -177,7 +177,7 @@ public final class GroupCluster {
     CommitOrigin createOrigin() {
         long nowNanos =
                 shards.getFirst().getShards().getFirst().getLoop().getClock().getMonotonicNanos();
-        return new CommitOrigin(new RequestOrigin(nowNanos, 0, 0, 0, () -> true), lastCommitTimeMs);
+        return new CommitOrigin(new RequestOrigin(nowNanos, 0, 0, 0, () -> true), commitPeriod);
     }
 
     /** Commits as a client that is not a member. */

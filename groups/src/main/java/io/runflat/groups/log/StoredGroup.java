@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state of one group. Only log replay changes it. */
@@ -59,9 +60,9 @@ public final class StoredGroup {
         return offsets.containsKey(partitionId);
     }
 
-    public boolean hasCommitAfter(PartitionId partitionId, long timeMs) {
+    public boolean hasCommitAt(PartitionId partitionId, LongPredicate matchesTimeMs) {
         StoredOffset offset = offsets.get(partitionId);
-        return offset != null && offset.commitTimestampMs() > timeMs;
+        return offset != null && matchesTimeMs.test(offset.commitTimestampMs());
     }
 
     public boolean isUnused() {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundInvoker;
+import io.runflat.groups.model.CommitPeriod;
 import io.runflat.kafka.network.ClientMemory.Pool;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
@@ -28,8 +29,8 @@ public final class ClientConnection {
     private final Executor workerFlow;
     private final ClientActivity activity = new ClientActivity();
     private final HeldBatchMemory heldBatches;
-    private final AtomicLong lastCommitTimeMs = new AtomicLong();
     private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
+    private final CommitPeriod commitPeriod = new CommitPeriod();
 
     private Runnable closeListener = () -> {};
     private long lastReadNanos;
@@ -198,8 +199,8 @@ public final class ClientConnection {
         return lastReadNanos - silenceStartNanos;
     }
 
-    AtomicLong getLastCommitTimeMs() {
-        return lastCommitTimeMs;
+    CommitPeriod getCommitPeriod() {
+        return commitPeriod;
     }
 
     AtomicLong getListingStartNanos() {

@@ -129,7 +129,7 @@ public final class InFlightRequest implements RequestContext {
 
     @Override
     public CommitOrigin getCommitOrigin() {
-        return new CommitOrigin(getOrigin(), connection.getLastCommitTimeMs());
+        return new CommitOrigin(getOrigin(), connection.getCommitPeriod());
     }
 
     @Override

@@ -181,6 +181,20 @@ class OffsetApisTest {
     }
 
     @Test
+    void dropsLateCommitBehindOneOfAnotherPartition() {
+        WireClient silentClient = new WireClient(cluster, 0);
+        cluster.runForMs(30_000);
+        commitOffsets(9, "", 0);
+        cluster.runForMs(1_000);
+        silentClient.closeTimeNanos = silentClient.getMonotonicNanos();
+
+        commitPartition(silentClient, 1, 40);
+        commitPartition(silentClient, 0, 41);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @Test
     void storesCommitOfAWaitingClientBehindThatOfAnotherConnection() {
         commitBehindAnotherConnection(Duration.ofSeconds(30));
 
@@ -193,8 +207,8 @@ class OffsetApisTest {
         cluster.runForMs(1_000);
         exitingClient.closeTimeNanos = exitingClient.getMonotonicNanos();
 
-        commitFirstPartition(exitingClient, 40);
-        commitFirstPartition(exitingClient, 41);
+        commitPartition(exitingClient, 0, 40);
+        commitPartition(exitingClient, 0, 41);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(41);
     }
@@ -205,14 +219,16 @@ class OffsetApisTest {
         cluster.runForMs(30_000);
         commitOffsets(9, "", 0);
         silentClient.closeTimeNanos = silentClient.getMonotonicNanos() + closeDelay.toNanos();
-        commitFirstPartition(silentClient, 40);
-        commitFirstPartition(silentClient, 41);
+        commitPartition(silentClient, 0, 40);
+        commitPartition(silentClient, 0, 41);
     }
 
-    private static void commitFirstPartition(WireClient sender, long offset) {
+    private static void commitPartition(WireClient sender, int partitionIndex, long offset) {
         var topic = new OffsetCommitRequestTopic()
                 .setName("orders")
-                .setPartitions(List.of(new OffsetCommitRequestPartition().setCommittedOffset(offset)));
+                .setPartitions(List.of(new OffsetCommitRequestPartition()
+                        .setPartitionIndex(partitionIndex)
+                        .setCommittedOffset(offset)));
         sender.sendRequest(
                 new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic)),
                 9,

@@ -4,6 +4,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.CommitOrigin;
+import io.runflat.groups.model.CommitPeriod;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
@@ -26,8 +27,8 @@ final class WireClient {
     private final int brokerId;
     private final ApiRegistry registry = new ApiRegistry(() -> false);
 
-    private final AtomicLong lastCommitTimeMs = new AtomicLong();
     private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
+    private final CommitPeriod commitPeriod = new CommitPeriod();
     private long lastResponseNanos;
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
@@ -118,7 +119,7 @@ final class WireClient {
 
         @Override
         public CommitOrigin getCommitOrigin() {
-            return new CommitOrigin(getOrigin(), lastCommitTimeMs);
+            return new CommitOrigin(getOrigin(), commitPeriod);
         }
 
         @Override

@@ -1,0 +1,22 @@
+package io.runflat.groups.model;
+
+/**
+ * The cluster times between which one connection's latest pipelined offset commits were stamped. A stored commit in that period
+ * counts as the connection's own. Thread-safe.
+ */
+public final class CommitPeriod {
+    private long startMs = Long.MIN_VALUE;
+    private long endMs = Long.MIN_VALUE;
+
+    /** Adds a commit stamped from {@code fromMs} to {@code toMs}, whose connection had no response since {@code silenceStartMs}. */
+    public synchronized void addCommit(long silenceStartMs, long fromMs, long toMs) {
+        if (endMs <= silenceStartMs) {
+            startMs = fromMs;
+        }
+        endMs = Math.max(endMs, toMs);
+    }
+
+    public synchronized boolean containsTime(long timeMs) {
+        return startMs <= timeMs && timeMs <= endMs;
+    }
+}
