@@ -22,6 +22,11 @@ public final class ControllerServices {
 
     private ControllerServices() {}
 
+    /** Returns whether a broker's connection to {@code serviceName} goes to a controller. */
+    public static boolean isServedByControllers(String serviceName) {
+        return serviceName.equals(HEARTBEATS) || serviceName.equals(REQUESTS);
+    }
+
     public static <T> void sendMessage(Connection connection, MessageCodec<T> codec, T message) {
         ByteBuf buffer = connection.allocateMessage(EXPECTED_MESSAGE_SIZE);
         codec.encode(message, buffer);

@@ -4,13 +4,13 @@ import static io.runflat.kafka.security.ClientSecurity.ANONYMOUS;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.runflat.common.Endpoint;
+import io.runflat.controller.protocol.ControllerServices;
 import io.runflat.kafka.security.PrincipalMapper;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.transport.tls.InternalSecurity;
 import io.runflat.transport.tls.TlsContext;
 import io.runflat.transport.tls.TlsSettings;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -82,11 +82,11 @@ public final class NodeSecurity {
         if (!tlsContexts.containsKey(listeners.internalName())) {
             return InternalSecurity.PLAINTEXT;
         }
-        Collection<Endpoint> voters = Listeners.toMap(values.getValue(Settings.CONTROLLER_QUORUM_VOTERS))
-                .values();
         return InternalSecurity.createMutualTls(
-                endpoint ->
-                        tlsContexts.get(voters.contains(endpoint) ? controllerListenerName : listeners.internalName()),
+                serviceName -> tlsContexts.get(
+                        ControllerServices.isServedByControllers(serviceName)
+                                ? controllerListenerName
+                                : listeners.internalName()),
                 getPrincipalMapper(listeners.internalName())::findPrincipal,
                 getSuperUsers());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.runflat.controller.protocol.ControllerServices;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +75,21 @@ class NodeSecurityTest {
                         .authorizationEnabled())
                 .isFalse();
         assertThat(warnings).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        ControllerServices.HEARTBEATS + ",CONTROLLER",
+        ControllerServices.REQUESTS + ",CONTROLLER",
+        ControllerServices.PEER_PROBES + ",B",
+        "replication-live/0,B"
+    })
+    void selectsTlsContextByServiceAtAnyAddress(String serviceName, String expectedListenerName) throws Exception {
+        NodeSecurity security = parseConfig(TLS).getSecurity();
+
+        assertThat(security.createInternalSecurity().findContext().apply(serviceName))
+                .isNotNull()
+                .isSameAs(security.getTlsContexts().get(expectedListenerName));
     }
 
     @Test

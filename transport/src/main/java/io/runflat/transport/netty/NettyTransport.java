@@ -65,8 +65,8 @@ public final class NettyTransport implements Transport {
                 new Connector(nettyLoop, versions, connection, listener, problem -> reportProblem(endpoint, problem));
         Handshake handshake = new Handshake(versions, clusterId, serviceName);
         resolveEndpoint(endpoint)
-                .thenAccept(address -> loop.execute(() ->
-                        connector.connect(address, handshake, allocator, channel -> addTlsHandler(channel, endpoint))));
+                .thenAccept(address -> loop.execute(() -> connector.connect(
+                        address, handshake, allocator, channel -> addTlsHandler(channel, endpoint, serviceName))));
         return connection;
     }
 
@@ -91,8 +91,8 @@ public final class NettyTransport implements Transport {
         channel.pipeline().addLast(new HandshakeDecoder(this::answerHandshake, otherProtocolInitializer));
     }
 
-    private void addTlsHandler(Channel channel, Endpoint endpoint) {
-        TlsContext context = security.findContext().apply(endpoint);
+    private void addTlsHandler(Channel channel, Endpoint endpoint, String serviceName) {
+        TlsContext context = security.findContext().apply(serviceName);
         if (context != null) {
             SslHandler handler = context.createClientHandler(allocator, endpoint);
             // Closing must not wait for a paused peer to make space for the close_notify alert.

@@ -1,7 +1,6 @@
 package io.runflat.transport.tls;
 
 import io.netty.channel.Channel;
-import io.runflat.common.Endpoint;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
@@ -13,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a transport protects internal RPC.
  *
- * @param findContext returns the TLS context for connections to an endpoint, or null for plaintext
+ * @param findContext returns the TLS context for connections to the service with that name, or null for plaintext
  * @param findRejection returns why the peer of an accepted channel may not use internal RPC, or null if it may
  */
 public record InternalSecurity(
-        Function<Endpoint, @Nullable TlsContext> findContext, Function<Channel, @Nullable String> findRejection) {
+        Function<String, @Nullable TlsContext> findContext, Function<Channel, @Nullable String> findRejection) {
     public static final InternalSecurity PLAINTEXT = new InternalSecurity(_ -> null, _ -> null);
 
     /**
@@ -45,7 +44,7 @@ public record InternalSecurity(
      * @param mapSubject returns the principal for a certificate's subject, or null if it has none
      */
     public static InternalSecurity createMutualTls(
-            Function<Endpoint, @Nullable TlsContext> findContext,
+            Function<String, @Nullable TlsContext> findContext,
             Function<String, @Nullable String> mapSubject,
             Set<String> superUsers) {
         return new InternalSecurity(findContext, channel -> {
