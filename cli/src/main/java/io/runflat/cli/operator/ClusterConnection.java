@@ -117,13 +117,14 @@ final class ClusterConnection implements AutoCloseable {
         return new ClusterState(observer.getImage(), quorum);
     }
 
-    /** Also lists, as unreachable, a member of the quorum that the command was not given. */
+    /** Lists every member of the quorum, including one that the command was not given. */
     List<Controller> readControllers(ClusterState state) {
         long version = state.quorum().metadataVersion();
+        SortedMap<Integer, Endpoint> members = new TreeMap<>(state.quorum().voters());
         Waits.waitUntil(
                 STANDBY_TIMEOUT,
-                () -> describeControllers(voters, version).stream().allMatch(Controller::isHealthy));
-        return describeControllers(new TreeMap<>(state.quorum().voters()), version);
+                () -> describeControllers(members, version).stream().allMatch(Controller::isHealthy));
+        return describeControllers(members, version);
     }
 
     /** The result lacks the brokers that cannot be reached. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class ControllerLocator {
     record Selection(int nodeId, long formationId, Endpoint endpoint) {}
 
     private final EventLoop loop;
+    private final Transport transport;
     private final ClusterMember member;
     private final Runnable onSelectionChanged;
     private final List<Voter> voters = new ArrayList<>();
@@ -47,10 +49,11 @@ final class ControllerLocator {
             ClusterMember member,
             Runnable onSelectionChanged) {
         this.loop = loop;
+        this.transport = transport;
         this.member = member;
         this.onSelectionChanged = onSelectionChanged;
         this.nextExtraHeartbeatMs = loop.getClock().getMonotonicMs();
-        controllers.forEach((nodeId, endpoint) -> voters.add(new Voter(nodeId, endpoint, transport)));
+        controllers.forEach((nodeId, endpoint) -> voters.add(new Voter(nodeId, endpoint)));
     }
 
     void start() {
@@ -103,6 +106,17 @@ final class ControllerLocator {
         voters.forEach(voter -> voter.link.disconnect());
     }
 
+    /** The configuration may omit members of the quorum, and any of them can become active. */
+    private void addAnnouncedVoters(Map<Integer, Endpoint> announcedEndpoints) {
+        new TreeMap<>(announcedEndpoints).forEach((nodeId, endpoint) -> {
+            if (voters.stream().noneMatch(voter -> voter.nodeId == nodeId)) {
+                Voter voter = new Voter(nodeId, endpoint);
+                voters.add(voter);
+                voter.link.connect();
+            }
+        });
+    }
+
     private void selectController() {
         Selection best = null;
         long bestTerm = -1;
@@ -124,7 +138,9 @@ final class ControllerLocator {
 
     private final class Voter implements ControllerLink.Listener {
         private final int nodeId;
+        /** From the configuration, or from the first announcement if that omits this controller. */
         private final Endpoint configuredEndpoint;
+
         private Endpoint endpoint;
         /** Where this controller last said that it reaches each member. */
         private Map<Integer, Endpoint> announcedEndpoints = Map.of();
@@ -136,7 +152,7 @@ final class ControllerLocator {
         /** Present while this controller claims to be active and is acceptable. */
         private @Nullable ControllerStatus activeStatus;
 
-        Voter(int nodeId, Endpoint endpoint, Transport transport) {
+        Voter(int nodeId, Endpoint endpoint) {
             this.nodeId = nodeId;
             this.configuredEndpoint = endpoint;
             this.endpoint = endpoint;
@@ -171,6 +187,7 @@ final class ControllerLocator {
         public void onMessage(ByteBuf message) {
             ControllerStatus status = ControllerStatus.CODEC.decode(message);
             announcedEndpoints = Objects.requireNonNullElse(status.voters(), Map.of());
+            addAnnouncedVoters(announcedEndpoints);
             if (status.nodeId() != null && status.nodeId() != nodeId) {
                 if (!endpoint.equals(reportedWrongEndpoint)) {
                     reportedWrongEndpoint = endpoint;
