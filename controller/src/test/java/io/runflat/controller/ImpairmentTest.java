@@ -237,6 +237,21 @@ class ImpairmentTest {
         assertThat(delayReplicationOfLeader(60, 30_000)).isEmpty();
     }
 
+    /** A transfer that saturates the leader's link also delays its probes. Each handover restarts that transfer. */
+    @Test
+    @ExpectedToFail(value = "saturated-link-rotates-leadership", withExceptions = AssertionError.class)
+    void linkDelayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
+        startCluster(3);
+        Set<Integer> demotedIds = new TreeSet<>();
+        for (long elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 50) {
+            cluster.network.clearSlowdowns();
+            slowDown(cluster.getPartition(partitionId).leader(), 60, 0);
+            cluster.scheduler.runForMs(50);
+            demotedIds.addAll(getImpairments().keySet());
+        }
+        assertThat(demotedIds).hasSizeLessThan(2);
+    }
+
     @Test
     void replicationDelayOfASecondBrokerCountsIfItIsHigherOrLater() {
         startCluster(3);

@@ -89,6 +89,18 @@ class RepairTest {
     }
 
     @Test
+    void waitsForAResponseThatArrivesSlowly() throws IOException {
+        cluster.network.setConnectionRate(second.endpoint, 500);
+        cluster.network.setConnectionRate(third.endpoint, 500);
+        corruptSegment(first, 10_000);
+        cluster.waitUntil(() -> findCorruptRange(first) != null);
+        cluster.scheduler.runForMs(3_000);
+        assertThat(findCorruptRange(first)).isNotNull();
+
+        cluster.waitUntil(() -> findCorruptRange(first) == null);
+    }
+
+    @Test
     void asksTheNextPeerAtOnce() throws IOException {
         second.crash();
         corruptSegment(first, 10_000);

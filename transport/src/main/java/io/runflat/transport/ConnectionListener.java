@@ -22,6 +22,9 @@ public interface ConnectionListener {
      */
     void onMessage(ByteBuf message);
 
+    /** More bytes of an incomplete message have arrived. A silence timeout must count them, since a message can be large. */
+    default void onPartialMessage() {}
+
     /** {@link Connection#isWritable} changed to true. */
     default void onWritable() {}
 

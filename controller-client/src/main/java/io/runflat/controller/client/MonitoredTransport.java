@@ -55,6 +55,11 @@ record MonitoredTransport(Transport delegate, Consumer<Endpoint> failureListener
         }
 
         @Override
+        public void onPartialMessage() {
+            delegate.onPartialMessage();
+        }
+
+        @Override
         public void onWritable() {
             delegate.onWritable();
         }

@@ -33,6 +33,9 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     private static final long REPORT_DELAY_NANOS = 4_000_000;
 
     private static final long SILENCE_TIMEOUT_MS = 5_000;
+    /** Bounds the leader's wait for a message while one of its own is still arriving. */
+    private static final long KEEP_ALIVE_INTERVAL_MS = SILENCE_TIMEOUT_MS / 2;
+
     private static final long UNUSED_TIMEOUT_MS = 10_000;
 
     /** The broker epoch is part of the target, because a connection to a lost incarnation may stay half-open. */
@@ -56,6 +59,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     private long echoTimeNanos = FollowerMessages.NO_ECHO;
     private long echoedReceiveNanos;
     private long lastReceiveMs;
+    private long lastSendMs;
     private long lastUseMs;
 
     private boolean closed;
@@ -118,6 +122,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         while (!sendQueue.isEmpty()) {
             sendQueue.remove().writeEntries(message);
         }
+        lastSendMs = shard.getTimeMs();
         connection.send(message);
     }
 
@@ -171,6 +176,14 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         LeaderMessages.readMessage(message, this);
         scheduleSend(target.kind() == ConnectionKind.LIVE
                 && (!hasEntries || consumedBytes > target.kind().getWindowBytes() / 2));
+    }
+
+    @Override
+    public void onPartialMessage() {
+        lastReceiveMs = shard.getTimeMs();
+        if (lastReceiveMs - lastSendMs > KEEP_ALIVE_INTERVAL_MS) {
+            scheduleSend(false);
+        }
     }
 
     @Override

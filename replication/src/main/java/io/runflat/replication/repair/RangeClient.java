@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** A connection to one peer's {@link RangeService}, with at most one open request. */
 final class RangeClient implements ConnectionListener {
 
-    private record OpenRequest(RangeRequest request, Consumer<RangeResponse> handler, ScheduledTask timeout) {}
+    private record OpenRequest(
+            RangeRequest request, Consumer<RangeResponse> handler, long timeoutMs, ScheduledTask timeout) {}
 
     private final int peerId;
 
@@ -40,9 +41,9 @@ final class RangeClient implements ConnectionListener {
         return !closed && brokerId == peerId;
     }
 
-    /** A timeout or a lost connection yields an unavailable response. The response is valid only during the call. */
+    /** {@code timeoutMs} without a received byte, or a lost connection, yields an unavailable response. The response is valid only during the call. */
     void sendRequest(RangeRequest request, long timeoutMs, Consumer<RangeResponse> handler) {
-        openRequest = new OpenRequest(request, handler, loop.scheduleMs(timeoutMs, this::close));
+        startTimeout(request, timeoutMs, handler);
         sendOpenRequest();
     }
 
@@ -64,8 +65,21 @@ final class RangeClient implements ConnectionListener {
     }
 
     @Override
+    public void onPartialMessage() {
+        OpenRequest open = openRequest;
+        if (open != null) {
+            open.timeout().cancel();
+            startTimeout(open.request(), open.timeoutMs(), open.handler());
+        }
+    }
+
+    @Override
     public void onClosed(CloseCause cause) {
         close();
+    }
+
+    private void startTimeout(RangeRequest request, long timeoutMs, Consumer<RangeResponse> handler) {
+        openRequest = new OpenRequest(request, handler, timeoutMs, loop.scheduleMs(timeoutMs, this::close));
     }
 
     /** The encoding depends on the protocol version, which is known only once the peer has accepted the connection. */

@@ -22,6 +22,9 @@ final class SimulatedConnection implements Connection {
     private static final long CONNECT_TIMEOUT_MS = 2_000;
     private static final int FRAME_HEADER_SIZE = 4;
 
+    private static final int PARTS_PER_SECOND = 10;
+    private static final long NANOS_PER_SECOND = 1_000_000_000;
+
     private record Packet(long arrivalNanos, int sizeBytes, Runnable delivery) {}
 
     private final SimulatedNetwork network;
@@ -37,6 +40,9 @@ final class SimulatedConnection implements Connection {
     private boolean closed;
     private boolean writable = true;
     private long unprocessedBytes;
+
+    /** When a connection with a limited rate has transmitted all earlier messages. */
+    private long transmissionEndNanos = Long.MIN_VALUE;
 
     SimulatedConnection(
             SimulatedNetwork network, SimulatedTransport transport, Endpoint remoteEndpoint, EventLoop loop) {
@@ -66,6 +72,7 @@ final class SimulatedConnection implements Connection {
         if (!closed) {
             unprocessedBytes += content.length;
             writable &= unprocessedBytes <= network.getWritabilityLimit();
+            sendLeadingParts(content.length);
             sendPacket(content.length, () -> {
                 if (peer != null) {
                     peer.receiveMessage(content, this);
@@ -89,6 +96,7 @@ final class SimulatedConnection implements Connection {
         checkOwningLoop();
         if (!closed) {
             markClosed();
+            dropUntransmittedPackets();
             sendReset();
         }
     }
@@ -138,13 +146,41 @@ final class SimulatedConnection implements Connection {
         deliveryPending = false;
     }
 
+    private void sendLeadingParts(int messageBytes) {
+        Integer bytesPerSecond = network.findConnectionRate(transport.getEndpoint());
+        if (bytesPerSecond == null) {
+            return;
+        }
+        int partBytes = Math.ceilDiv(bytesPerSecond, PARTS_PER_SECOND);
+        transmissionEndNanos = Math.max(transmissionEndNanos, scheduler.getNowNanos());
+        for (int remainingBytes = messageBytes; remainingBytes > 0; remainingBytes -= partBytes) {
+            transmissionEndNanos += Math.min(remainingBytes, partBytes) * NANOS_PER_SECOND / bytesPerSecond;
+            if (remainingBytes > partBytes) {
+                sendPacket(partBytes, () -> {
+                    if (peer != null) {
+                        peer.receivePart();
+                    }
+                });
+            }
+        }
+    }
+
+    private void receivePart() {
+        loop.execute(() -> {
+            if (!closed) {
+                getListener().onPartialMessage();
+            }
+        });
+    }
+
     private void sendPacket(Runnable delivery) {
         sendPacket(0, delivery);
     }
 
     private void sendPacket(int sizeBytes, Runnable delivery) {
         long delayNanos = network.drawDelayNanos(transport.getEndpoint());
-        packets.add(new Packet(scheduler.getNowNanos() + delayNanos, sizeBytes, delivery));
+        packets.add(
+                new Packet(Math.max(scheduler.getNowNanos(), transmissionEndNanos) + delayNanos, sizeBytes, delivery));
         if (!deliveryPending) {
             deliveryPending = true;
             scheduler.scheduleNanos(delayNanos, this::deliverPackets);
@@ -157,6 +193,16 @@ final class SimulatedConnection implements Connection {
                 peer.receiveClose(CloseCause.RESET);
             }
         });
+    }
+
+    /** Closing discards the outbound queue, which only a connection with a limited rate has. */
+    private void dropUntransmittedPackets() {
+        if (transmissionEndNanos > scheduler.getNowNanos()) {
+            transmissionEndNanos = scheduler.getNowNanos();
+            while (!packets.isEmpty() && packets.getLast().arrivalNanos() > transmissionEndNanos) {
+                packets.removeLast();
+            }
+        }
     }
 
     private void dropPacketSuffix() {

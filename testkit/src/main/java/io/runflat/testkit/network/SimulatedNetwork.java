@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
     private double spikeProbability;
     private long maxSpikeNanos;
     private final Map<Endpoint, Slowdown> slowdowns = new HashMap<>();
+    private final Map<Endpoint, Integer> connectionRates = new HashMap<>();
     private int writabilityLimit = 1024 * 1024;
 
     public SimulatedNetwork(SimulationScheduler scheduler) {
@@ -70,6 +71,11 @@ public final class SimulatedNetwork {
     /** Delays all that {@code source} sends, and with {@code lossProbability} by a retransmission timeout more. */
     public void setSlowdown(Endpoint source, long delayNanos, double lossProbability) {
         slowdowns.put(source, new Slowdown(delayNanos, lossProbability));
+    }
+
+    /** Each connection of {@code source} sends at most {@code bytesPerSecond}, so a large message arrives in parts. */
+    public void setConnectionRate(Endpoint source, int bytesPerSecond) {
+        connectionRates.put(source, bytesPerSecond);
     }
 
     public void clearSlowdowns() {
@@ -158,6 +164,11 @@ public final class SimulatedNetwork {
 
     RandomGenerator getRandom() {
         return random;
+    }
+
+    @Nullable
+    Integer findConnectionRate(Endpoint source) {
+        return connectionRates.get(source);
     }
 
     int getWritabilityLimit() {

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * that arrive in other buffers, as they would from a TLS handler, are appended. An idle connection holds no buffer.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
+    /** The user event that follows each read that ends within a frame. */
+    enum Event {
+        PARTIAL_FRAME
+    }
+
     private static final int MIN_BUFFER_SIZE = 32 * 1024;
     private static final int MAX_BUFFER_SIZE = 2 * 1024 * 1024;
     private static final int MAX_READS_PER_EVENT = 4;
@@ -63,6 +68,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
                         : context.alloc()
                                 .ioBuffer(Math.max(frameSize, nextBufferSize))
                                 .writeBytes(buffer);
+                context.fireUserEventTriggered(Event.PARTIAL_FRAME);
             }
         } finally {
             buffer.release();

@@ -147,6 +147,19 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     }
 
     @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event != FrameDecoder.Event.PARTIAL_FRAME) {
+            context.fireUserEventTriggered(event);
+        } else if (!closed) {
+            try {
+                Objects.requireNonNull(listener).onPartialMessage();
+            } catch (Throwable error) {
+                loop.reportFatalError(error);
+            }
+        }
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (isWritable()) {
             scheduleWritableEvent();

@@ -52,7 +52,13 @@ class NettyTransportTest {
         final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
         final CompletableFuture<CloseCause> closeCause = new CompletableFuture<>();
         final CompletableFuture<Void> writable = new CompletableFuture<>();
+        final CompletableFuture<Integer> messageCountAtFirstPart = new CompletableFuture<>();
         volatile String threadName;
+
+        @Override
+        public void onPartialMessage() {
+            messageCountAtFirstPart.complete(messages.size());
+        }
 
         @Override
         public void onMessage(ByteBuf message) {
@@ -117,6 +123,13 @@ class NettyTransportTest {
         connect(client, "record", connection -> send(connection, new byte[] {7}));
         assertThat(serverEvents.messages.take()).containsExactly(7);
         assertThat(serverEvents.threadName).isEqualTo("service");
+    }
+
+    @Test
+    void reportsThePartsOfALargeMessageBeforeItIsComplete() throws Exception {
+        connect(client, "record", connection -> send(connection, new byte[16 << 20]));
+        assertThat(serverEvents.messages.take()).hasSize(16 << 20);
+        assertThat(serverEvents.messageCountAtFirstPart).isCompletedWithValue(0);
     }
 
     @Test
