@@ -3,6 +3,7 @@ package io.runflat.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
 import io.runflat.local.Waits;
 import io.runflat.local.cluster.LocalCluster;
 import io.runflat.local.cluster.Node;
@@ -106,6 +107,20 @@ class TailJoinIT {
         topic.appendValues(100, 0);
         topic.assertLogHasAcknowledgedValues();
         assertThat(cluster.isRunning(2)).isFalse();
+    }
+
+    @Test
+    void logVerifyReportsTheRangeThatWasNotCopiedYet() throws Exception {
+        topic.appendValues(100, 0);
+        cluster.stopNode(WIPED_BROKER_ID);
+
+        String output = commands.runWithoutCluster(
+                3, "log", "verify", cluster.getNode(WIPED_BROKER_ID).getDataDirectory());
+
+        JsonObject result = JsonParser.parseString(output).getAsJsonObject();
+        assertThat(result.get("intact").getAsBoolean()).isFalse();
+        assertThat(result.getAsJsonArray("absentRanges")).hasSize(1);
+        assertThat(result.getAsJsonArray("corruptRanges")).isEmpty();
     }
 
     private void waitForLog(int brokerId, String text) {

@@ -5,7 +5,6 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.local.Units;
 import io.runflat.storage.BatchVisitor;
-import io.runflat.storage.OffsetRange;
 import io.runflat.storage.directory.DirectoryInspection;
 import io.runflat.storage.log.InspectedLog;
 import java.io.IOException;
@@ -21,7 +20,11 @@ import picocli.CommandLine.Mixin;
         name = "verify",
         description = "Check the identity, the checkpoint, the WAL, and the checksum, offset and epoch of every batch.",
         exitCodeListHeading = OperatorCommand.EXIT_CODE_HEADING,
-        exitCodeList = {"0:Intact", OperatorCommand.FAILURE_DESCRIPTION, OperatorCommand.USAGE_DESCRIPTION, "3:Damaged"
+        exitCodeList = {
+            "0:Intact",
+            OperatorCommand.FAILURE_DESCRIPTION,
+            OperatorCommand.USAGE_DESCRIPTION,
+            "3:Damaged or incomplete"
         })
 final class VerifyCommand extends OperatorCommand {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
@@ -30,6 +33,7 @@ final class VerifyCommand extends OperatorCommand {
     DirectoryOptions directory;
 
     private final List<CorruptRange> corruptRanges = new ArrayList<>();
+    private final List<AbsentRange> absentRanges = new ArrayList<>();
     private long totalBytes;
     private long verifiedBytes;
     private long batchCount;
@@ -44,7 +48,15 @@ final class VerifyCommand extends OperatorCommand {
             long recordCount,
             long verifiedBytes,
             List<String> damagedParts,
-            List<CorruptRange> corruptRanges) {}
+            List<CorruptRange> corruptRanges,
+            List<AbsentRange> absentRanges) {
+        String describeState() {
+            if (intact) {
+                return "intact";
+            }
+            return damagedParts.isEmpty() && corruptRanges.isEmpty() ? "incomplete" : "damaged";
+        }
+    }
 
     @Override
     int runCommand() throws IOException {
@@ -57,14 +69,15 @@ final class VerifyCommand extends OperatorCommand {
         }
         List<String> damagedParts = DirectoryOptions.listDamagedParts(inspection);
         Result result = new Result(
-                damagedParts.isEmpty() && corruptRanges.isEmpty(),
+                damagedParts.isEmpty() && corruptRanges.isEmpty() && absentRanges.isEmpty(),
                 inspection.directoryId().toString(),
                 logs.size(),
                 batchCount,
                 recordCount,
                 verifiedBytes,
                 damagedParts,
-                corruptRanges);
+                corruptRanges,
+                absentRanges);
         printResult(result, output -> printText(result, output));
         return result.intact() ? ExitCode.OK : NEGATIVE_EXIT_CODE;
     }
@@ -72,12 +85,7 @@ final class VerifyCommand extends OperatorCommand {
     private void printText(Result result, PrintWriter output) {
         output.printf(
                 "%s is %s: verified %d logs, %d batches, %d records, %d bytes%n",
-                directory.path,
-                result.intact() ? "intact" : "damaged",
-                result.logCount(),
-                batchCount,
-                recordCount,
-                verifiedBytes);
+                directory.path, result.describeState(), result.logCount(), batchCount, recordCount, verifiedBytes);
         if (!result.damagedParts().isEmpty()) {
             output.println("Synced data is lost in " + result.damagedParts()
                     + ". At its next start the broker keeps what is readable and fetches the rest from its peers.");
@@ -85,6 +93,10 @@ final class VerifyCommand extends OperatorCommand {
         if (!corruptRanges.isEmpty()) {
             printItems(output, corruptRanges);
             output.println("The broker repairs a corrupt range from its peers when a read or its scrub finds it.");
+        }
+        if (!absentRanges.isEmpty()) {
+            printItems(output, absentRanges);
+            output.println("The broker has not copied these ranges from its peers yet.");
         }
     }
 
@@ -114,8 +126,7 @@ final class VerifyCommand extends OperatorCommand {
 
         @Override
         public void visitAbsentRange(long startOffset, long endOffset) {
-            printProgress(
-                    partitionId + " has not copied " + new OffsetRange(startOffset, endOffset) + " from its peers yet");
+            absentRanges.add(new AbsentRange(partitionId, startOffset, endOffset));
         }
     }
 }

@@ -125,6 +125,7 @@ class NodeConfigTest {
             log.cleanup.policy=archive | Invalid log.cleanup.policy=archive: expected delete, compact or compact,delete
             authorizer.class.name=X | there are no authorizer plugins
             min.insync.replica=2 | did you mean min.insync.replicas?
+            log.cleaner.min.compaction.lag.mss=2 | did you mean log.cleaner.min.compaction.lag.ms?
             NUM_PARTITIONS=2 | did you mean num.partitions?
             retention.ms=2 | did you mean log.retention.ms?
             something=2 | Unknown setting "something"; docs/configuration.md
