@@ -155,6 +155,23 @@ class QuotaTest {
         assertThat(client.hasResponseWithin(200)).isTrue();
     }
 
+    /** A former leader forwards no batch of a connection that it has not read for a second. */
+    @ParameterizedTest
+    @CsvSource({"10, true", "300000, false"})
+    void readsALimitedInputWhileTheFirstRequestWaitsForTheDeficit(int valueSize, boolean expectsReading) {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        produceBytes(broker.connectClient(), 5 * BYTES_PER_SECOND);
+        TestClient client = connectSoftware("apache-kafka-java");
+
+        for (int i = 0; i < 5; i++) {
+            client.sendRequest(createProduce(topic, createBatch(valueSize)), 12);
+        }
+        broker.scheduler.runForMs(2_000);
+
+        assertThat(client.channel.config().isAutoRead()).isEqualTo(expectsReading);
+        assertThat(broker.getPartition(topic, 0).batches).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 3", "1, 1"})
     void closingAConnectionDoesNotEndItsMute(short acks, int expectedBatchCount) {

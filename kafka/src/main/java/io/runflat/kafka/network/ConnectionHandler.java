@@ -108,8 +108,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         timeouts.recordActivity();
         connection.recordRead();
         frames.addInput(input);
-        if (frames.getQueuedBytes() >= MAX_QUEUED_INPUT_BYTES
-                || limits.getBudget(Pool.REQUESTS).isExhausted()) {
+        if (isInputLimitReached()) {
             channel.config().setAutoRead(false);
         }
         resumeDispatching();
@@ -205,9 +204,25 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             if (frames.getPartialFrameSize() > 0) {
                 timeouts.recordPartialFrame();
             }
-            channel.config().setAutoRead(canDispatch() && dispatcher.isIdle() && hasReadMemory());
+            channel.config().setAutoRead((canDispatch() && dispatcher.isIdle() && hasReadMemory()) || canReadAhead());
             connection.getActivity().setReading(channel.config().isAutoRead(), loop.getClock());
         }
+    }
+
+    /**
+     * Reading continues while a request waits for its quota, so that a close would be seen. A former leader otherwise does not
+     * forward the waiting batches; see {@link io.runflat.replication.ClientActivity}. With acks=0 nothing is forwarded.
+     */
+    private boolean canReadAhead() {
+        return dispatcher.getPendingBytes() > 0
+                && session.getRemainingMuteNanos() > 0
+                && !connection.hasProducedWithoutAcks()
+                && !isInputLimitReached();
+    }
+
+    private boolean isInputLimitReached() {
+        return frames.getQueuedBytes() >= MAX_QUEUED_INPUT_BYTES
+                || limits.getBudget(Pool.REQUESTS).isExhausted();
     }
 
     /** A producer with acks=0 may close right after its last write, so received requests still count. */
