@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A leader that may have been replaced must not serve reads: its topic may have been deleted and recreated. */
@@ -52,6 +53,26 @@ class LeadershipConfirmationTest {
         for (int attempt = 0; attempt < 50; attempt++) {
             assertThat(isFollowerCurrentAt(timeNanos)).isFalse();
         }
+    }
+
+    @Test
+    void confirmationRequestsOfOneMessageShareARoundTrip() {
+        int partitionCount = 200;
+        cluster.partitionCount = partitionCount;
+        cluster.publishImage();
+        cluster.scheduler.runForMs(5_000);
+        leader.process.setClockReadNanos(1);
+        long timeNanos = follower.process.getMonotonicNanos();
+        BooleanSupplier areAllCurrent = () -> IntStream.range(0, partitionCount)
+                        .filter(index -> follower.getPartition(index).isFollowerCurrentAt(timeNanos))
+                        .count()
+                == partitionCount;
+        long startEventCount = cluster.scheduler.getEventCount();
+
+        assertThat(pollOnShard(follower, areAllCurrent)).isFalse();
+        assertThat(pollOnShard(follower, areAllCurrent)).isTrue();
+
+        assertThat(cluster.scheduler.getEventCount() - startEventCount).isLessThan(partitionCount);
     }
 
     private boolean isFollowerCurrentAt(long timeNanos) {

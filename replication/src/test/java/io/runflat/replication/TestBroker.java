@@ -226,6 +226,11 @@ final class TestBroker {
         return manager.getShard(partitionId).findPartition(partitionId);
     }
 
+    Partition getPartition(int index) {
+        PartitionId otherId = new PartitionId(partitionId.topicId(), index);
+        return manager.getShard(otherId).findPartition(otherId);
+    }
+
     PartitionLog getLog() {
         return directory.getLogStore(0).findLog(partitionId);
     }

@@ -28,6 +28,8 @@ public final class SimulatedProcess implements Clock {
     private final List<Consumer<Termination>> terminationListeners = new ArrayList<>();
     private Runnable crashHandler = this::crash;
     private long wallClockOffsetMs = START_WALL_CLOCK_MS;
+    private long clockReadNanos;
+    private long clockReadOffsetNanos;
     private boolean running = true;
     private boolean paused;
 
@@ -54,7 +56,13 @@ public final class SimulatedProcess implements Clock {
 
     @Override
     public long getMonotonicNanos() {
-        return monotonicOriginNanos + scheduler.getNowNanos();
+        clockReadOffsetNanos += clockReadNanos;
+        return monotonicOriginNanos + clockReadOffsetNanos + scheduler.getNowNanos();
+    }
+
+    /** Advances the monotonic clock by {@code durationNanos} at each read. By default, it is constant during a task. */
+    public void setClockReadNanos(long durationNanos) {
+        clockReadNanos = durationNanos;
     }
 
     @Override

@@ -148,8 +148,8 @@ final class OutboundStream implements ReplicationSender.Stream {
     }
 
     @Override
-    public void onConfirmationRequest() {
-        confirmationRequestNanos = replica.getShard().getLoop().getClock().getMonotonicNanos();
+    public void onConfirmationRequest(long receiveNanos) {
+        confirmationRequestNanos = receiveNanos;
         listener.onConfirmationRequest();
     }
 

@@ -56,7 +56,8 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
         void onLogStartDurable(long startOffset);
 
-        void onConfirmationRequest();
+        /** The requests of one message have the same {@code receiveNanos}, so one round trip confirms them all. */
+        void onConfirmationRequest(long receiveNanos);
 
         /** The follower ended the stream, so it is not told. */
         void onLost(boolean connectionClosed);
@@ -97,6 +98,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     private long lastEchoedSendNanos;
     private long lastSendMs;
     private long lastReceiveMs;
+    private long lastReceiveNanos;
     private long firstUnansweredSendMs = NOT_WAITING;
     private boolean closed;
 
@@ -282,6 +284,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     @Override
     public void onMessage(ByteBuf message) {
         lastReceiveMs = shard.getTimeMs();
+        lastReceiveNanos = getNanos();
         firstUnansweredSendMs = NOT_WAITING;
         FollowerMessages.readMessage(message, this);
         if (!responseListeners.isEmpty()) {
@@ -340,7 +343,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     public void onConfirmationRequest(long streamId) {
         Stream stream = streams.get(streamId);
         if (stream != null) {
-            stream.onConfirmationRequest();
+            stream.onConfirmationRequest(lastReceiveNanos);
         }
     }
 
