@@ -194,12 +194,13 @@ final class MoveExecutor {
         return selected;
     }
 
-    /** A move that has copied its data and waits for a fenced broker must not delay other moves. */
-    private static List<Integer> listReceivers(ClusterImage image, PartitionInfo partition) {
+    /** A move that copies no data while it waits for a fenced broker must not delay other moves. */
+    static List<Integer> listReceivers(ClusterImage image, PartitionInfo partition) {
         return hasFencedBroker(image, partition.targetReplicas())
                 ? partition.addingReplicas().stream()
                         .filter(id -> partition.targetReplicas().contains(id)
-                                && !partition.getCompleteIsr().contains(id))
+                                && !partition.getCompleteIsr().contains(id)
+                                && !hasFencedBroker(image, List.of(id)))
                         .toList()
                 : partition.addingReplicas();
     }

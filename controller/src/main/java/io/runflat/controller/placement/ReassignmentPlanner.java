@@ -167,7 +167,7 @@ public final class ReassignmentPlanner {
         }
     }
 
-    /** Redirects the moves in progress whose destination is fenced, unless that adds a rack conflict. */
+    /** Redirects the moves in progress whose destination is fenced, unless it is expected and that adds a rack conflict. */
     private void replaceFencedDestinations(ClusterImage image, BiPredicate<PartitionInfo, Integer> isIncluded) {
         for (Move partition : partitions) {
             PartitionInfo info = Objects.requireNonNull(image.findPartition(partition.partitionId()));
@@ -178,8 +178,9 @@ public final class ReassignmentPlanner {
                         && !partition.targetReplicas().containsAll(nodes.keySet())) {
                     Node destination = selectDestination(partition, brokerId);
                     if (destination.available
-                            && countRackConflicts(partition, brokerId, destination.brokerId)
-                                    <= countRackConflicts(partition, brokerId, brokerId)) {
+                            && (!nodes.containsKey(brokerId)
+                                    || countRackConflicts(partition, brokerId, destination.brokerId)
+                                            <= countRackConflicts(partition, brokerId, brokerId))) {
                         moveReplica(partition, brokerId, destination);
                     }
                 }

@@ -10,6 +10,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -114,6 +115,20 @@ class ReassignmentPlannerTest {
         assertThat(countReplicas(5)).isZero();
     }
 
+    /** Only broker 3 shares the rack of broker 0. */
+    @Test
+    void startedMoveWaitsForAFencedDestinationOnlyIfItIsExpected() {
+        createCluster(5, 0);
+        putPartition(0, List.of(0, 1, 2, 3), List.of(3, 1, 2), List.of(3));
+        addBroker(3, true);
+        ClusterImage image = state.createImage(1);
+
+        assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, Set.of(3))).isEmpty();
+        assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, Set.of()))
+                .extracting(Move::targetReplicas)
+                .containsExactly(List.of(4, 1, 2));
+    }
+
     private void createCluster(int brokerCount, int partitionCount) {
         IntStream.range(0, brokerCount).forEach(this::addBroker);
         state.applyRecord(new MetadataRecord.Topic(TOPIC_ID, "events", TopicConfig.DEFAULT));
@@ -122,6 +137,10 @@ class ReassignmentPlannerTest {
     }
 
     private void addBroker(int id) {
+        addBroker(id, false);
+    }
+
+    private void addBroker(int id, boolean isFenced) {
         var directory = new BrokerInfo.Directory(new DirectoryId(id + 1L), DirectoryHealth.HEALTHY, 0, null);
         BrokerInfo broker = new BrokerInfo(
                 id,
@@ -131,12 +150,17 @@ class ReassignmentPlannerTest {
                 new Endpoint("host", id),
                 1,
                 List.of(directory),
-                false,
+                isFenced,
                 false);
         state.applyRecord(new MetadataRecord.Broker(broker, id, List.of()));
     }
 
     private void putPartition(int index, List<Integer> replicas, List<Integer> targetReplicas) {
+        putPartition(index, replicas, targetReplicas, List.of());
+    }
+
+    private void putPartition(
+            int index, List<Integer> replicas, List<Integer> targetReplicas, List<Integer> addingReplicas) {
         List<DirectoryId> directories = Collections.nCopies(replicas.size(), DirectoryId.NONE);
         state.applyRecord(new MetadataRecord.Partition(
                 new PartitionId(TOPIC_ID, index),
@@ -153,7 +177,7 @@ class ReassignmentPlannerTest {
                         -1,
                         false,
                         -1,
-                        List.of())));
+                        addingReplicas)));
     }
 
     private void applyMoves(List<Move> moves) {
