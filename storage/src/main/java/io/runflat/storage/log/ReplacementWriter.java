@@ -17,6 +17,7 @@ import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.Replacement;
 import io.runflat.storage.segment.Segment;
 import io.runflat.storage.segment.SegmentWriter;
+import io.runflat.storage.segment.SharedFiles;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -165,12 +166,31 @@ final class ReplacementWriter implements RangeWriter {
                         Math.max(segment.baseOffset(), state.getFirstBatchOffset()));
     }
 
-    /** Runs on the background loop. The other half of the reserve stays for flushes and checkpoints. */
-    private boolean fitsIntoReserve(int sizeBytes) throws IOException {
+    /** Returns the segment whose batches compaction replaces with its next append, or null for other work. */
+    private @Nullable Segment findCompactedSegment() {
+        Extent extent = state.extents.findExtent(Math.max(segment.endOffset(), state.getFirstBatchOffset()));
+        return workClass == WorkClass.NEEDED_COMPACTION && extent != null ? extent.segment() : null;
+    }
+
+    /**
+     * Runs on the background loop. The other half of the reserve stays for flushes and checkpoints. If {@code input} is in
+     * shared files, its space is freed only after the copies of older segments, so the space for those stays too.
+     */
+    private boolean fitsIntoReserve(int sizeBytes, @Nullable Segment input) throws IOException {
         long usableBytes = services.context()
                 .fileSystem()
                 .getUsableBytes(services.context().path());
-        return usableBytes - sizeBytes >= services.context().config().segments().reservedDiskBytes() / 2;
+        long remainingBytes =
+                usableBytes - sizeBytes - services.context().config().segments().reservedDiskBytes() / 2;
+        SharedFiles sharedFiles = services.segmentFiles().getSharedFiles();
+        if (input == null || !sharedFiles.containsSegment(input)) {
+            return remainingBytes >= 0;
+        }
+        long copyBytes = sharedFiles.computePeakCopyBytes();
+        if (remainingBytes < copyBytes && usableBytes >= copyBytes) {
+            sharedFiles.requestCollection();
+        }
+        return remainingBytes >= copyBytes;
     }
 
     /** {@code callback} receives null if the disk is full or the result is no longer needed. Then the next operation starts. */
@@ -187,9 +207,10 @@ final class ReplacementWriter implements RangeWriter {
             completion.accept(null);
             return;
         }
+        Segment input = sizeBytes > 0 ? findCompactedSegment() : null;
         AtomicReference<@Nullable T> result = new AtomicReference<>();
         IoTask task = () -> {
-            if (!isFull || fitsIntoReserve(sizeBytes)) {
+            if (!isFull || fitsIntoReserve(sizeBytes, input)) {
                 result.set(operation.runOperation(services.segmentWriter()));
             }
         };

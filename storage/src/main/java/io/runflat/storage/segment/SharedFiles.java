@@ -28,6 +28,9 @@ public final class SharedFiles {
     private int firstLiveIndex;
     private boolean deleting;
 
+    /** Whether compaction waits for space that only copies can free. It ends once the directory is no longer full. */
+    private boolean collectionRequested;
+
     SharedFiles(DirectoryContext context) {
         this.context = context;
     }
@@ -56,12 +59,36 @@ public final class SharedFiles {
         return Math.min(referencedBytes, getSpanBytes());
     }
 
+    /**
+     * Returns the free space that copying the segments in order needs at its peak. If that much is free, it
+     * remains so after each copy and deletion.
+     */
+    public long computePeakCopyBytes() {
+        long copiedBytes = 0;
+        long peakBytes = 0;
+        for (Segment segment : dependentSegments.values()) {
+            if (segment.canReference(firstLiveIndex, context.config().sharing())) {
+                break;
+            }
+            copiedBytes += segment.sharedBytes();
+            long deletedBytes = (long) (segment.firstSharedIndex() - oldestIndex)
+                    * context.config().wal().fileBytes();
+            peakBytes = Math.max(peakBytes, copiedBytes - deletedBytes);
+        }
+        return peakBytes;
+    }
+
+    /** Has segments copied regardless of the amount of garbage, while the directory is full. */
+    public void requestCollection() {
+        collectionRequested = true;
+    }
+
     /** A file that replay no longer needs may be deleted at any time, so it gets no new reference. */
     boolean canReference(int fileIndex) {
         return fileIndex >= firstLiveIndex;
     }
 
-    boolean containsSegment(Segment segment) {
+    public boolean containsSegment(Segment segment) {
         return dependentSegments.containsKey(segment);
     }
 
@@ -84,7 +111,9 @@ public final class SharedFiles {
         long limitBytes = context.status().isFull()
                 ? Math.min(getSpanBytes(), context.config().sharing().maxGarbageBytes())
                 : context.config().sharing().maxGarbageBytes();
-        if (dependentSegments.isEmpty() || hasUnusedFile() || retainedBytes - referencedBytes <= limitBytes) {
+        collectionRequested &= context.status().isFull();
+        boolean isDue = collectionRequested || retainedBytes - referencedBytes > limitBytes;
+        if (dependentSegments.isEmpty() || hasUnusedFile() || !isDue) {
             return null;
         }
         Segment oldest = dependentSegments.firstEntry().getValue();
