@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recovery elections after an accepted loss of metadata. The surviving metadata has one partition on brokers 1 and 2. */
 class LogSearchTest {
@@ -172,6 +173,20 @@ class LogSearchTest {
         reportLog(partitionId, 6, new LogPosition(2, 100));
         completeSearch(6);
         assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(6);
+    }
+
+    @Test
+    @ExpectedToFail(value = "log-search-misses-added-brokers", withExceptions = AssertionError.class)
+    void electsTheLogOfALateBrokerThatNoDiskKnows() {
+        reportLog(partitionId, 1, new LogPosition(0, 5));
+        reportLog(partitionId, 2, new LogPosition(0, 5));
+        completeSearch(1, 2, 3, 4);
+
+        cluster.waitUntil(cluster.startBroker(5, cluster.createDirectory()).serving::isDone, 5_000);
+        reportLog(partitionId, 5, new LogPosition(2, 100));
+        completeSearch(5);
+
+        assertThat(cluster.getPartition(partitionId).leader()).isEqualTo(5);
     }
 
     @Test

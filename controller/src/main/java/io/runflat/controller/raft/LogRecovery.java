@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class LogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
+
+    /** Ratis ignores the extension of an open segment. */
+    private static final Pattern OPEN_SEGMENT_COPY_NAME = Pattern.compile("log_inprogress_\\d+\\..*");
+
     private static final long OPEN = Long.MAX_VALUE;
 
     private record Segment(Path file, long startIndex, long endIndex) {}
@@ -105,6 +109,9 @@ final class LogRecovery {
             if (matcher.matches()) {
                 long endIndex = matcher.group(2) == null ? OPEN : Long.parseLong(matcher.group(2));
                 segments.add(new Segment(directory.resolve(name), Long.parseLong(matcher.group(1)), endIndex));
+            } else if (OPEN_SEGMENT_COPY_NAME.matcher(name).matches()) {
+                throw new IOException(
+                        directory.resolve(name) + " would be loaded as a segment; move it out of that directory");
             }
         }
         segments.sort(Comparator.comparingLong(Segment::startIndex));

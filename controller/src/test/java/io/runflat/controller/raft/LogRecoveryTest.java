@@ -37,6 +37,15 @@ class LogRecoveryTest {
     }
 
     @Test
+    void refusesACopyOfTheOpenSegmentByName() throws IOException {
+        Files.copy(writeSegment("log_inprogress_0", 0, 1), directory.resolve("log_inprogress_0.bak"));
+
+        assertThatThrownBy(() -> recoverLog(-1))
+                .isExactlyInstanceOf(IOException.class)
+                .hasMessageContaining("log_inprogress_0.bak");
+    }
+
+    @Test
     void truncatesLastEntryWhenCutOrZeroedAtAnyOffset() throws IOException {
         int validSize = readFrames(writeSegment("log_inprogress_0", 0, 1)).length;
         Path segment = writeSegment("log_inprogress_0", 0, 2);
