@@ -7,19 +7,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The compaction of one log frees no shared file, because each also holds batches of other logs. */
 final class SharedFileCompactionTest {
-    private static final int BATCH_SIZE = 12_000;
-    private static final int OUTPUT_BATCH_SIZE = 8_000;
+    private static final int BATCH_SIZE = 16_000;
+    private static final int OUTPUT_BATCH_SIZE = 12_000;
     private static final int BATCH_COUNT = 60;
 
     private final SimulatedStorage storage = new SimulatedStorage(6);
 
+    /** With four logs, the output that fits leaves too little garbage to start the copies by itself. */
     @ParameterizedTest
-    @ValueSource(ints = {4, 8})
-    void compactionOfAFullDirectoryLeavesTheSpaceForCopies(int logCount) {
+    @CsvSource({"4, 100", "8, 100", "4, 0", "8, 0"})
+    void compactionOfAFullDirectoryLeavesTheSpaceForCopies(int logCount, int freeReservePercent) {
         storage.config = storage.config.withSharing(new StorageConfig.Sharing(1_024, 0.2, 4, 1 << 24));
         storage.startDirectory();
         List<PartitionLog> logs =
@@ -33,7 +34,7 @@ final class SharedFileCompactionTest {
         long spanBytes = (long) storage.config.sharing().spanFileCount()
                 * storage.config.wal().fileBytes();
         storage.fileSystem.setCapacityBytes(
-                usedBytes + spanBytes + storage.config.segments().reservedDiskBytes());
+                usedBytes + spanBytes + storage.config.segments().reservedDiskBytes() * freeReservePercent / 100);
         storage.scheduler.runUntil(() -> !storage.getStore(0).hasCapacity(1), 1_000);
 
         for (int pass = 0; pass < 20; pass++) {
