@@ -11,5 +11,5 @@ unread for over 1 s, so the client retried all of them in reverse order.
 
 **Cost.** A waiting connection can hold 1 MiB more of `queued.max.request.bytes`.
 
-**Open.** One inversion remained in each of two runs, and was not traced. A waiting batch can still be [overtaken](bug-delayed-batch-is-overtaken.md), and a connection with over 1 MiB
+**Open.** One inversion remained in 2 of 5 runs, and was not traced. A waiting batch can still be [overtaken](bug-delayed-batch-is-overtaken.md), and a connection with over 1 MiB
 in flight is still not read.
