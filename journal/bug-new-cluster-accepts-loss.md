@@ -4,8 +4,11 @@
 
 **Cause.** With `accepted.metadata.loss.version` left in the configuration, the first leader formed the cluster and ignored it. The next one would accept the loss, which stops every broker and suspends retention.
 
-**Fix.** A leader with that setting and an empty log exits and names the setting.
+**Fix.** A controller with that setting exits before it joins a quorum whose logs are all empty, and names the setting.
 
-**Test.** `DivergedHistoryTest.acceptedVersionPreventsTheFormationOfACluster`.
+**Failed attempt.** Only the elected leader exited. Under a supervisor, the elections left Raft entries of rising terms and no formation ID, which then overwrote
+the backup that the operator restored on the other two. Another tester (a model) showed that on real processes.
+
+**Test.** `QuorumStartupTest.acceptedLossPreventsAnElectionInAnEmptyQuorum` replaces the first attempt's test, and also requires that no segment exists.
 
 **Cost.** None.

@@ -213,7 +213,8 @@ public final class Controller {
         branchId = random.nextInt(1, VersionStamp.MAX_BRANCH_ID + 1);
         LOG.info("Controller {} leads term {} at metadata version {}", config.nodeId(), term, committed.getVersion());
         writer = createWriter();
-        if (config.acceptedLossVersion() > committed.getHistory().acceptedLossVersion()) {
+        if (committed.getVersion() > 0
+                && config.acceptedLossVersion() > committed.getHistory().acceptedLossVersion()) {
             LossAcceptance.acceptLoss(config, writer);
         } else if (brokerHistories.findStopReason(writer) == null) {
             startActiveController(writer);
@@ -372,13 +373,6 @@ public final class Controller {
             }
             endLeadership();
             term = newTerm;
-            if (isLeader && committed.getVersion() == 0 && config.acceptedLossVersion() > 0) {
-                closeNow();
-                onFatalError.accept("accepted.metadata.loss.version=" + config.acceptedLossVersion()
-                        + " is set, but the metadata log is empty. Copy the raft directory of the controller with the"
-                        + " newest log, or remove the setting to form a new cluster");
-                return;
-            }
             if (isLeader) {
                 startLeadership();
                 publishSummary();

@@ -185,17 +185,6 @@ class DivergedHistoryTest {
         assertThat(broker.fatalErrors).singleElement().asString().contains("with entries that it lacks");
     }
 
-    /** The next leader would accept a loss, which stops every broker. */
-    @Test
-    void acceptedVersionPreventsTheFormationOfACluster() {
-        cluster.acceptedLossVersion = 1_000;
-        cluster.restartControllers(new TestLog(cluster.scheduler), TestCluster.CLUSTER_ID);
-        cluster.scheduler.runForMs(1_000);
-
-        assertThat(cluster.log.committed).isEmpty();
-        assertThat(cluster.controllerErrors).singleElement().asString().contains("accepted.metadata.loss.version=1000");
-    }
-
     private TestLog copyLog() {
         TestLog copy = new TestLog(cluster.scheduler);
         copy.committed.addAll(cluster.log.committed);

@@ -190,6 +190,25 @@ class LogSearchTest {
     }
 
     @Test
+    @ExpectedToFail(value = "restart-after-forced-election", withExceptions = AssertionError.class)
+    void winnerLeadsAgainIfItRestartsBeforeAFollowerHasJoined() {
+        PartitionId wideId = cluster.createPartition("wide", 1, 2, 3);
+        cluster.acceptedLossVersion += 1_000;
+        acceptLoss();
+        IntStream.rangeClosed(1, 3).forEach(id -> reportLog(wideId, id, new LogPosition(0, 5)));
+        completeSearch(1, 2, 3, 4);
+        int winnerId = cluster.getPartition(wideId).leader();
+        cluster.crashBroker(winnerId);
+        cluster.restartBroker(winnerId);
+        cluster.waitUntil(() -> cluster.getPartition(wideId).recovering(), 5_000);
+
+        IntStream.rangeClosed(1, 3).forEach(id -> reportLog(wideId, id, new LogPosition(0, 5)));
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(cluster.getPartition(wideId).recovering()).isFalse();
+    }
+
+    @Test
     void waitsForABrokerThatIsRefusedAboveTheAcceptedVersion() {
         TestDirectory directory = cluster.createDirectory();
         directory.formationId = cluster.getImage().formationId();

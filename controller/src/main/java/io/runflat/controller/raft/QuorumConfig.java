@@ -11,8 +11,14 @@ import java.util.Map;
  *
  * @param voters the endpoint of each member by node ID, including this one; a live view, in which only the endpoints may change
  * @param directory holds this member's log and snapshots
+ * @param acceptsLoss whether the operator has accepted a loss of metadata, so that an empty quorum must not form
  */
-public record QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory) {
+public record QuorumConfig(
+        String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory, boolean acceptsLoss) {
+    public QuorumConfig(String clusterId, int nodeId, Map<Integer, Endpoint> voters, Path directory) {
+        this(clusterId, nodeId, voters, directory, /* acceptsLoss= */ false);
+    }
+
     public QuorumConfig {
         voters = Collections.unmodifiableMap(voters);
         directory = directory.toAbsolutePath().normalize();

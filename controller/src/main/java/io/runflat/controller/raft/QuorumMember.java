@@ -152,6 +152,13 @@ final class QuorumMember {
             poller.pollPeers(recovered);
             Bounds bounds = gate.computeBounds(recovered, clock.getMonotonicMs());
             if (bounds != null) {
+                // An election would leave entries of later terms, which could overwrite the log that is restored next.
+                if (config.acceptsLoss() && bounds.position().equals(Position.NONE)) {
+                    throw new IOException(
+                            "accepted.metadata.loss.version is set, but every controller's log is empty. Copy"
+                                    + " the raft directory of the controller with the newest log to all controllers, or remove"
+                                    + " the setting to form a new cluster");
+                }
                 LOG.info("Joining the quorum with {} and {}", recovered, bounds);
                 directory.writeTerm(bounds.term());
                 applyBounds(bounds, recovered.lastPosition());

@@ -3,10 +3,12 @@ package io.runflat.controller.raft;
 import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.Endpoint;
 import io.runflat.controller.log.MetadataLog.Position;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -26,6 +28,23 @@ class QuorumStartupTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void acceptedLossPreventsAnElectionInAnEmptyQuorum() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 1)) {
+            TestMember member = quorum.startMember(new QuorumConfig(
+                    "test",
+                    1,
+                    Map.of(1, new Endpoint("127.0.0.1", 0)),
+                    quorum.getDirectory(1),
+                    /* acceptsLoss= */ true));
+
+            TestQuorum.waitUntil("the refusal", () -> !member.getFatalErrors().isEmpty() || member.isLeader());
+
+            assertThat(member.getFatalErrors()).singleElement().asString().contains("accepted.metadata.loss.version");
+            assertThat(quorum.findFiles(1, "log_.*")).isEmpty();
+        }
+    }
 
     @Test
     void formsOnlyWithAllMembersAndSurvivesCrashDuringFormation() throws Exception {

@@ -35,7 +35,12 @@ final class ControllerProcess extends NodeProcess {
         voterReloader = new VoterReloader(configFile, controllerConfig.voters());
         Path directory = config.getDirectories().getFirst();
         log = new RatisMetadataLog(
-                new QuorumConfig(config.getClusterId(), config.getNodeId(), controllerConfig.voters(), directory),
+                new QuorumConfig(
+                        config.getClusterId(),
+                        config.getNodeId(),
+                        controllerConfig.voters(),
+                        directory,
+                        controllerConfig.acceptedLossVersion() > 0),
                 transport,
                 createFileSystem(directory),
                 controllerLoop,
