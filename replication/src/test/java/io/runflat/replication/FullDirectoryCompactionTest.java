@@ -1,5 +1,6 @@
 package io.runflat.replication;
 
+import static io.runflat.replication.TestRecordFilter.TOMBSTONE;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,7 @@ class FullDirectoryCompactionTest {
     private final TestCluster cluster = new TestCluster();
     private final List<TestBroker> replicas =
             cluster.replicas.stream().map(cluster::getBroker).toList();
+    private final TestBroker third = cluster.getBroker(3);
 
     /** With 1,000 keys that are already compacted, the dirty ratio is below its minimum. */
     @ParameterizedTest
@@ -74,6 +76,59 @@ class FullDirectoryCompactionTest {
         configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
 
         assertCompactionFreesDirectories(600);
+    }
+
+    @Test
+    @ExpectedToFail(value = "full-directory-absent-range", withExceptions = AssertionError.class)
+    void removesRecordsThatAreSupersededAfterAnAbsentRange() {
+        skipKeysOnThird(IntStream.range(1_000, 1_010), 0);
+        commitKeys(IntStream.range(0, 1_000));
+
+        assertCompactionFreesThirdDirectory();
+    }
+
+    @Test
+    @ExpectedToFail(value = "full-directory-absent-range", withExceptions = AssertionError.class)
+    void removesRecordsThatAreSupersededInAnAbsentRange() {
+        skipKeysOnThird(IntStream.range(0, 1_000), TOMBSTONE);
+        commitKeys(IntStream.range(1_000, 1_010));
+
+        assertCompactionFreesThirdDirectory();
+    }
+
+    /** The third broker holds the keys below 1,000 and skips {@code keys}. Its backfill asks no fenced peer. */
+    private void skipKeysOnThird(IntStream keys, int value) {
+        configureTopic(Map.of(
+                "cleanup.policy",
+                "compact",
+                "segment.bytes",
+                "4096",
+                "segment.ms",
+                "500",
+                "min.cleanable.dirty.ratio",
+                "0"));
+        setLeaseRenewal(true);
+        commitKeys(IntStream.range(0, 1_000));
+        cluster.isolate(3);
+        cluster.commitIsr(1, 2);
+        keys.forEach(key -> cluster.commitValues(encodeRecord(key, value)));
+        third.getLog().skipTo(replicas.getFirst().getLog().createCommittedSnapshot(), 1_000, 0);
+        replicas.forEach(broker -> broker.fenced = broker != third);
+        cluster.publishImage(3);
+        cluster.network.unblockAllLinks();
+    }
+
+    private void assertCompactionFreesThirdDirectory() {
+        cluster.scheduler.runForMs(10_000);
+        third.reduceFreeSpaceToReserve();
+        cluster.waitUntil(() -> third.directory.getHealth() == DirectoryHealth.FULL);
+        replicas.forEach(broker -> broker.fenced = false);
+        cluster.publishImage();
+        assertThat(third.getLog().getRanges().isComplete()).isFalse();
+
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(third.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
     }
 
     private void configureTopic(Map<String, String> settings) {
