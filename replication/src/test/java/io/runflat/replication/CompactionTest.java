@@ -4,6 +4,7 @@ import static io.runflat.replication.TestRecordFilter.TOMBSTONE;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionTest {
     private static final int KEY_COUNT = 10;
@@ -186,6 +189,95 @@ class CompactionTest {
                 .map(held -> held.times().compaction().cleanOffset())
                 .containsOnly(1L, 2L + 3 * KEY_COUNT);
         assertThat(readRecords(first)).contains(DELETION);
+    }
+
+    /** The smaller key map is full several times within the absent range. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 10, 1 << 20})
+    void fullReplicaAppliesTheKeysOfAnAbsentRangeAtItsEnd(int keyMapBytes) {
+        configureTopic("cleanup.policy", "compact");
+        cluster.commitValues(OLD_VALUE, encodeRecord(DELETED_KEY + 1, 1));
+        commitRounds(1);
+        cluster.scheduler.runForMs(10_000);
+        third.crash();
+        cluster.commitIsr(1, 2);
+        IntStream.range(1_000, 1_200).forEach(key -> cluster.commitValues(encodeRecord(key, 0)));
+        cluster.commitValues(DELETION);
+        commitRounds(1);
+        third.keyMapBytes = keyMapBytes;
+        startFullThirdWithAbsentRange();
+
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(third.getLog().getRanges().isComplete()).isFalse();
+        assertThat(third.getLog().getRanges().getCleanOffset())
+                .isEqualTo(first.getLog().getEndOffset());
+        assertThat(readRecords(first)).contains(DELETION);
+        completeThird();
+        assertThat(readRecords(third))
+                .contains(encodeRecord(DELETED_KEY + 1, 1))
+                .doesNotContain(OLD_VALUE)
+                .isEqualTo(readRecords(first));
+    }
+
+    @Test
+    void fullReplicaAppliesNoKeysOfAnAbsentRangeWithinTheMinimumLag() {
+        settings.put("min.compaction.lag.ms", "100000");
+        deleteKeyWithoutThird();
+        startFullThirdWithAbsentRange();
+        long absentOffset =
+                third.getLog().getRanges().listAbsentRanges().getFirst().range().startOffset();
+
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(75_000);
+        assertThat(third.getLog().getRanges().getCleanOffset()).isEqualTo(absentOffset);
+
+        cluster.scheduler.runForMs(40_000);
+        assertThat(third.getLog().getRanges().getCleanOffset())
+                .isEqualTo(first.getLog().getEndOffset());
+    }
+
+    /** Without the leader, only the copy's own purge offset shows that it lacks the tombstone. */
+    @Test
+    void fullReplicaMapsNoAbsentRangeThatLacksATombstone() {
+        purgeTombstoneWithoutThird();
+        startFullThirdWithAbsentRange();
+        cluster.replicas = List.of(1, 2, 3);
+        cluster.publishImage();
+
+        cluster.network.unblockAllLinks();
+        cluster.network.blockLink(third.endpoint, first.endpoint);
+        cluster.network.blockLink(first.endpoint, third.endpoint);
+        cluster.scheduler.runForMs(120_000);
+
+        assertThat(third.directory.getHealth()).isEqualTo(DirectoryHealth.FULL);
+        assertThat(third.getLog().getRanges().findStaleRange(0)).isNull();
+        completeThird();
+        assertThat(readRecords(third)).doesNotContain(OLD_VALUE).isEqualTo(readRecords(first));
+    }
+
+    /** Leaves the third broker isolated. */
+    private void startFullThirdWithAbsentRange() {
+        cluster.isolate(3);
+        third.start();
+        List<Integer> replicas = cluster.replicas;
+        cluster.replicas = List.of(1, 2, 3);
+        cluster.publishImage(3);
+        cluster.replicas = replicas;
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1, 0);
+        cluster.scheduler.runForMs(5_000);
+        third.reduceFreeSpaceToReserve();
+        cluster.waitUntil(() -> third.directory.getHealth() == DirectoryHealth.FULL);
+    }
+
+    private void completeThird() {
+        third.fileSystem.setCapacityBytes(1L << 30);
+        cluster.network.unblockAllLinks();
+        // The skip has bypassed the follower, so only a metadata change starts the backfill.
+        cluster.publishImage();
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+        cluster.scheduler.runForMs(120_000);
     }
 
     @Test

@@ -79,7 +79,6 @@ class FullDirectoryCompactionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "full-directory-absent-range", withExceptions = AssertionError.class)
     void removesRecordsThatAreSupersededAfterAnAbsentRange() {
         skipKeysOnThird(IntStream.range(1_000, 1_010), 0);
         commitKeys(IntStream.range(0, 1_000));
@@ -88,7 +87,6 @@ class FullDirectoryCompactionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "full-directory-absent-range", withExceptions = AssertionError.class)
     void removesRecordsThatAreSupersededInAnAbsentRange() {
         skipKeysOnThird(IntStream.range(0, 1_000), TOMBSTONE);
         commitKeys(IntStream.range(1_000, 1_010));
@@ -126,9 +124,8 @@ class FullDirectoryCompactionTest {
         cluster.publishImage();
         assertThat(third.getLog().getRanges().isComplete()).isFalse();
 
-        cluster.scheduler.runForMs(60_000);
-
-        assertThat(third.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+        // The backfill that follows may need the freed space.
+        cluster.waitUntil(() -> third.directory.getHealth() == DirectoryHealth.HEALTHY);
     }
 
     private void configureTopic(Map<String, String> settings) {

@@ -1,5 +1,6 @@
 package io.runflat.storage;
 
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public interface LogRanges {
 
     /** Both offsets are batch boundaries. The writer accepts no data above the present committed offset. */
     RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass);
+
+    /** Returns the length of the prefix of {@code data} that a writer of {@code range} would accept. May modify {@code data}. */
+    int measureValidPrefix(ByteBuf data, OffsetRange range);
 
     /**
      * Returns {@code segment.bytes}, or for a compacted log at most a quarter of the directory's reserve: a full directory

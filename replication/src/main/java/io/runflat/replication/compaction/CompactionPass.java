@@ -9,6 +9,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.repair.PeerBatchReader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.HeldRange;
@@ -18,6 +19,7 @@ import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.WorkClass;
+import io.runflat.transport.Transport;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -47,6 +49,7 @@ final class CompactionPass {
     private final long planEndOffset;
     private final List<HeldRange> ranges;
     private final BatchCompactor compactor;
+    private final PeerBatchReader peerReader;
     private final Consumer<Boolean> callback;
     private final int generation;
     private int rangeIndex;
@@ -64,6 +67,7 @@ final class CompactionPass {
             ReplicaState replica,
             CompactionWorker worker,
             ClusterClock clock,
+            Transport transport,
             CompactionPlan plan,
             Consumer<Boolean> callback) {
         this.replica = replica;
@@ -77,6 +81,7 @@ final class CompactionPass {
         this.planEndOffset = log.getCommittedOffset();
         this.ranges = plan.ranges();
         this.compactor = worker.createCompactor(plan);
+        this.peerReader = new PeerBatchReader(replica, transport);
         this.callback = callback;
         this.generation = log.getGeneration();
         this.mapEndOffset = plan.cleanOffset();
@@ -89,21 +94,47 @@ final class CompactionPass {
             finishMapping();
             return;
         }
-        while (ranges.get(rangeIndex).range().endOffset() <= mapEndOffset) {
+        while (rangeIndex < ranges.size() && ranges.get(rangeIndex).range().endOffset() <= mapEndOffset) {
             rangeIndex++;
         }
-        processChunk(mapEndOffset, (batches, _) -> compactor.mapKeys(batches), (chunk, endOffset) -> {
-            mapEndOffset = endOffset;
-            if (endOffset < chunk.endOffset()) {
-                finishMapping();
-            } else {
-                mapKeys();
+        long heldOffset =
+                rangeIndex < ranges.size() ? ranges.get(rangeIndex).range().startOffset() : plan.dirtyEndOffset();
+        if (mapEndOffset < heldOffset) {
+            mapAbsentKeys(new OffsetRange(mapEndOffset, heldOffset));
+        } else {
+            processChunk(mapEndOffset, (batches, _) -> compactor.mapKeys(batches), this::continueMapping);
+        }
+    }
+
+    private void mapAbsentKeys(OffsetRange absentRange) {
+        restartTimeout();
+        peerReader.readBatches(absentRange, result -> {
+            if (result == null) {
+                finishPass(false);
+                return;
             }
+            CodeProbes.recordHit("compaction.absent_keys_mapped");
+            worker.readBytes.add(result.batches().readableBytes());
+            worker.loop.execute(() -> runOperation(
+                    result.range(),
+                    result.batches(),
+                    (batches, _) -> compactor.mapKeys(batches),
+                    this::continueMapping));
         });
+    }
+
+    private void continueMapping(OffsetRange chunk, long endOffset) {
+        mapEndOffset = endOffset;
+        if (endOffset < chunk.endOffset()) {
+            finishMapping();
+        } else {
+            mapKeys();
+        }
     }
 
     /** Rewriting may be slower than the writes, or lack space. Retention needs only the sizes that it would leave. */
     private void finishMapping() {
+        peerReader.close();
         if (needsMeasurement()) {
             rangeIndex = (int) ranges.stream()
                     .filter(held -> held.range().endOffset() <= mapEndOffset)
@@ -178,6 +209,7 @@ final class CompactionPass {
         if (current != null
                 && (rangeIndex == ranges.size()
                         || isDirectoryFull()
+                        || ranges.get(rangeIndex).range().startOffset() != current.writer.getEndOffset()
                         || !needsRewriting(ranges.get(rangeIndex))
                         || !current.canMerge(ranges.get(rangeIndex), clock.estimateWriteTimeMs()))) {
             commitSegment(current);
@@ -336,6 +368,7 @@ final class CompactionPass {
         if (!finished) {
             finished = true;
             cancelTimeout();
+            peerReader.close();
             if (segment != null) {
                 segment.writer.abortRange();
             }

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The work of one pass.
  *
- * @param ranges consecutive
+ * @param ranges consecutive, except for absent ranges, whose keys the pass reads from a peer
  * @param cleanOffset all ranges are clean up to this offset
  * @param dirtyEndOffset the keys from {@code cleanOffset} to here are applied, as far as they fit into the map
  * @param purgeOffset the tombstones below it are removed; at most {@code cleanOffset}

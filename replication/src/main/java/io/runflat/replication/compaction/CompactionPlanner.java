@@ -4,8 +4,10 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.CleanupPolicy;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.AbsentRange;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
@@ -38,8 +40,11 @@ final class CompactionPlanner {
     private final ClusterClock clock;
     private final Map<Long, Long> cutoffsByAgeMs = new HashMap<>();
 
-    /** The runs of consecutive intact ranges. Keys are applied only within one, since the offsets between two are unknown. */
+    /** The runs of consecutive intact ranges. Keys are applied beyond one only if a peer supplies the offsets in between. */
     private final List<List<HeldRange>> sections = new ArrayList<>();
+
+    /** The absent ranges that wait for space, which compaction may have to free. A pass reads their keys from a peer. */
+    private final List<OffsetRange> blockedRanges;
 
     private final long heldEndOffset;
     private final long expiredOffset;
@@ -53,6 +58,13 @@ final class CompactionPlanner {
         this.laggingBytes = getLaggingBytes(replica.getTopic().config());
         this.isDirectoryFull = replica.getDirectory().getHealth() == DirectoryHealth.FULL;
         this.clock = clock;
+        boolean mayReadPeers = replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS;
+        this.blockedRanges =
+                mayReadPeers && (isDirectoryFull || !replica.getDirectory().hasSpareSpace())
+                        ? log.getRanges().listAbsentRanges().stream()
+                                .map(AbsentRange::range)
+                                .toList()
+                        : List.of();
         List<HeldRange> ranges = log.getRanges().listHeldRanges();
         this.heldEndOffset = ranges.isEmpty() ? 0 : ranges.getLast().range().endOffset();
         long endOffset = -1;
@@ -128,6 +140,59 @@ final class CompactionPlanner {
         return null;
     }
 
+    /** Returns a plan for the first run of sections that blocked ranges join or follow, and that is due, or null. */
+    @Nullable
+    CompactionPlan planAcrossAbsentRanges(long purgeOffset) {
+        for (List<HeldRange> run : joinSections()) {
+            long cleanOffset =
+                    findCleanOffset(run, skipBlockedRanges(run.getLast().range().endOffset()));
+            long endOffset = measureBacklog(run, cleanOffset, 0).endOffset();
+            long blockedEndOffset = skipBlockedRanges(endOffset);
+            if (log.getRanges().getMinAgeMs(blockedEndOffset) >= policy.minLagMs()) {
+                endOffset = blockedEndOffset;
+            }
+            // The keys of an absent range may supersede any number of bytes, so the dirty ratio does not apply.
+            if (endOffset > cleanOffset
+                    && (hasBlockedOffset(cleanOffset, endOffset) || findDueOffset(run, cleanOffset, 0) > cleanOffset)) {
+                return new CompactionPlan(run, cleanOffset, endOffset, limitPurgeOffset(purgeOffset));
+            }
+        }
+        return null;
+    }
+
+    /** Concatenates the sections that only blocked ranges separate. Returns nothing if no range is blocked. */
+    private List<List<HeldRange>> joinSections() {
+        List<List<HeldRange>> runs = new ArrayList<>();
+        if (blockedRanges.isEmpty()) {
+            return runs;
+        }
+        long nextOffset = -1;
+        for (List<HeldRange> section : sections) {
+            if (section.getFirst().range().startOffset() != nextOffset) {
+                runs.add(new ArrayList<>());
+            }
+            runs.getLast().addAll(section);
+            nextOffset = skipBlockedRanges(section.getLast().range().endOffset());
+        }
+        return runs;
+    }
+
+    /** Returns the first offset from {@code offset} that is in no blocked range. */
+    private long skipBlockedRanges(long offset) {
+        long nextOffset = offset;
+        for (OffsetRange range : blockedRanges) {
+            if (range.containsOffset(nextOffset)) {
+                nextOffset = range.endOffset();
+            }
+        }
+        return nextOffset;
+    }
+
+    private boolean hasBlockedOffset(long startOffset, long endOffset) {
+        return blockedRanges.stream()
+                .anyMatch(range -> range.startOffset() < endOffset && range.endOffset() > startOffset);
+    }
+
     /** Returns the uncompacted bytes from which compaction lags the writes. */
     static double getLaggingBytes(TopicConfig config) {
         return 2 * MAX_DIRTY_RETENTION_FRACTION * config.retentionBytes() + config.segmentBytes();
@@ -141,9 +206,10 @@ final class CompactionPlanner {
     }
 
     private boolean hasLaggingSection() {
-        return sections.stream()
-                .map(section -> measureBacklog(section, findCleanOffset(section), 0))
-                .anyMatch(backlog -> exceedsSpaceLimit(backlog, laggingBytes));
+        return (isDirectoryFull && planAcrossAbsentRanges(0) != null)
+                || sections.stream()
+                        .map(section -> measureBacklog(section, findCleanOffset(section), 0))
+                        .anyMatch(backlog -> exceedsSpaceLimit(backlog, laggingBytes));
     }
 
     private boolean exceedsSpaceLimit(Backlog backlog, double minDirtyBytes) {
@@ -211,8 +277,12 @@ final class CompactionPlanner {
     }
 
     private long findCleanOffset(List<HeldRange> section) {
-        long offset = section.getLast().range().endOffset();
-        for (HeldRange held : section) {
+        return findCleanOffset(section, section.getLast().range().endOffset());
+    }
+
+    private long findCleanOffset(List<HeldRange> ranges, long limitOffset) {
+        long offset = limitOffset;
+        for (HeldRange held : ranges) {
             offset = Math.min(
                     offset,
                     held.times().compaction().getCleanOffset(held.range().startOffset()));

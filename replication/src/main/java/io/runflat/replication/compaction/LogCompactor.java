@@ -42,6 +42,9 @@ final class LogCompactor {
     private long nextPassMs;
     private long passBackoffMs = MIN_BACKOFF_MS;
 
+    /** Alternates with each aborted pass, so that neither an unreachable peer nor a range that does not fit blocks the other kind of plan. */
+    private boolean prefersAbsentRanges;
+
     LogCompactor(ReplicaState replica, ClusterClock clock, Transport transport) {
         this.replica = replica;
         this.shard = replica.getShard();
@@ -70,10 +73,14 @@ final class LogCompactor {
             queryPeers(planner.findExpiredOffset());
         }
         CompactionPlan plan = planner.planCleaning(purgeOffset, requestedOffset);
-        return plan != null ? plan : planner.planPurge(purgeOffset);
+        CompactionPlan localPlan = plan != null ? plan : planner.planPurge(purgeOffset);
+        CompactionPlan joinedPlan =
+                localPlan == null || prefersAbsentRanges ? planner.planAcrossAbsentRanges(purgeOffset) : null;
+        return joinedPlan != null ? joinedPlan : localPlan;
     }
 
     void recordPass(boolean isCompleted) {
+        prefersAbsentRanges = !isCompleted && !prefersAbsentRanges;
         nextPassMs = isCompleted ? 0 : shard.getTimeMs() + passBackoffMs;
         passBackoffMs = isCompleted ? MIN_BACKOFF_MS : Math.min(2 * passBackoffMs, MAX_BACKOFF_MS);
     }

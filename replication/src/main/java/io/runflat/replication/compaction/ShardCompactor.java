@@ -94,7 +94,7 @@ public final class ShardCompactor {
             endTurn();
             return;
         }
-        new CompactionPass(log.replica, worker, clock, plan, isCompleted -> {
+        new CompactionPass(log.replica, worker, clock, transport, plan, isCompleted -> {
                     log.recordPass(isCompleted);
                     endTurn();
                 })

@@ -20,7 +20,9 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
         /** Backfill under an operator's rates, at both ends. */
         THROTTLED,
         /** A consumer waits for the data. */
-        READER;
+        READER,
+        /** Compaction maps the keys, so the response has no compressed blocks. Needs cluster version 3. */
+        COMPACTION;
 
         public WorkClass getWorkClass() {
             return this == READER ? WorkClass.REPLAY : WorkClass.BACKFILL;

@@ -11,7 +11,7 @@ public final class RangeFetcher {
     private static final long REPAIR_TIMEOUT_MS = 2_000;
 
     /** Many backfills may wait for the background budget of one busy peer. */
-    private static final long BACKFILL_TIMEOUT_MS = 15_000;
+    static final long BACKFILL_TIMEOUT_MS = 15_000;
 
     private final ReaderPlan readerPlan;
     private final FetchSweep repair;

@@ -1,5 +1,6 @@
 package io.runflat.storage.log;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.AbsentRange;
@@ -15,6 +16,7 @@ import io.runflat.storage.WorkClass;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.Replacement;
 import io.runflat.storage.segment.Segment;
+import io.runflat.storage.segment.SegmentWriter;
 import io.runflat.storage.wal.EntryHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,6 +123,12 @@ final class RangeTracker implements LogRanges {
     public RangeWriter createWriter(long startOffset, long endOffset, WorkClass workClass) {
         return new ReplacementWriter(
                 log, damage, purgeGuard, new OffsetRange(startOffset, endOffset), workClass, this::publishReplacement);
+    }
+
+    @Override
+    public int measureValidPrefix(ByteBuf data, OffsetRange range) {
+        return SegmentWriter.measureValidPrefix(
+                data, range.startOffset(), Math.min(range.endOffset(), state.tail.getCommittedOffset()), state.epochs);
     }
 
     @Override

@@ -159,11 +159,16 @@ final class ReplacementWriter implements RangeWriter {
         }
     }
 
-    /** Compaction frees space, and a repair restores a copy that the directory already counted. A backfill can wait. */
+    /**
+     * Compaction frees space, and the repair of a corrupt or stale range replaces a copy that the directory already counted. A
+     * backfill can wait.
+     */
     private boolean mayUseReserve() {
+        long offset = Math.max(segment.baseOffset(), state.getFirstBatchOffset());
+        OffsetRange stale = purgeGuard.findStaleRange(offset);
         return workClass == WorkClass.NEEDED_COMPACTION
-                || state.integrity.corruptRanges.containsOffset(
-                        Math.max(segment.baseOffset(), state.getFirstBatchOffset()));
+                || state.integrity.corruptRanges.containsOffset(offset)
+                || (stale != null && stale.containsOffset(offset));
     }
 
     /** Returns the segment whose batches compaction replaces with its next append, or null for other work. */

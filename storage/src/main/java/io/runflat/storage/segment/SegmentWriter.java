@@ -87,8 +87,8 @@ public final class SegmentWriter {
                 index.findLastEntry(successor.firstEntry(), entry -> entry.offset() <= segment.endOffset()));
     }
 
-    /** Clips a gap batch at {@code limitOffset} in place. */
-    private static int measureValidPrefix(ByteBuf data, long startOffset, long limitOffset, EpochHistory epochs) {
+    /** Returns the length of the prefix that {@link #appendCopy} accepts. Clips a gap batch at {@code limitOffset} in place. */
+    public static int measureValidPrefix(ByteBuf data, long startOffset, long limitOffset, EpochHistory epochs) {
         int index = 0;
         long offset = startOffset;
         while (offset < limitOffset) {

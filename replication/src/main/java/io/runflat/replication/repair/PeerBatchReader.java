@@ -1,0 +1,102 @@
+package io.runflat.replication.repair;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.RecordBatches;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.LogRanges;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.RangeData;
+import io.runflat.transport.Transport;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the batches of an absent range from the peers without storing them, so that compaction can map their keys. It accepts
+ * only data that a backfill could store. Owned by the shard's event loop.
+ */
+public final class PeerBatchReader {
+    /** Consecutive batches that span {@code range}. The receiver releases {@code batches}, which is off the heap. */
+    public record Result(ByteBuf batches, OffsetRange range) {}
+
+    private final ReplicaState replica;
+    private final RangePeers peers;
+    private boolean closed;
+
+    public PeerBatchReader(ReplicaState replica, Transport transport) {
+        this.replica = replica;
+        this.peers = new RangePeers(replica, transport, RangeFetcher.BACKFILL_TIMEOUT_MS);
+    }
+
+    /**
+     * Reads about 1 MiB of {@code range}, from the batch that contains its start offset. {@code callback} receives null if no
+     * peer supplies that batch or the reader is closed.
+     */
+    public void readBatches(OffsetRange range, Consumer<@Nullable Result> callback) {
+        queryNextPeer(peers.listPeers().iterator(), range, callback);
+    }
+
+    public void close() {
+        closed = true;
+        peers.closeConnection();
+    }
+
+    private void queryNextPeer(
+            Iterator<BrokerInfo> remainingPeers, OffsetRange range, Consumer<@Nullable Result> callback) {
+        while (!closed && remainingPeers.hasNext()) {
+            BrokerInfo peer = remainingPeers.next();
+            if (peers.isRunning(peer) && peers.isAdmitted(peer.id()) && peers.hasSameHistory(peer.id())) {
+                RangeRequest request = new RangeRequest(
+                        replica.getId(),
+                        range.startOffset(),
+                        range.endOffset(),
+                        RangeRequest.NO_ANCHOR,
+                        RangeRequest.Purpose.COMPACTION);
+                peers.sendRequest(peer, request, response -> {
+                    Result result =
+                            response.data() instanceof RangeData.Records records ? copyBatches(records, range) : null;
+                    if (result != null) {
+                        callback.accept(result);
+                    } else {
+                        queryNextPeer(remainingPeers, range, callback);
+                    }
+                });
+                return;
+            }
+        }
+        callback.accept(null);
+    }
+
+    /**
+     * Returns null unless {@code records} has a valid batch at the start of {@code range}. A copy that lacks tombstones is
+     * refused while an earlier range may hold their values, since the pass would record that range as clean.
+     */
+    private @Nullable Result copyBatches(RangeData.Records records, OffsetRange range) {
+        LogRanges ranges = replica.getLog().getRanges();
+        long firstOffset = records.range().startOffset();
+        if (firstOffset > range.startOffset()) {
+            return null;
+        }
+        ByteBuf data = records.data().slice();
+        int validBytes = ranges.measureValidPrefix(data, new OffsetRange(firstOffset, range.endOffset()));
+        int startIndex = 0;
+        long endOffset = firstOffset;
+        for (int index = 0; index < validBytes; index += RecordBatches.getSize(data, index)) {
+            if (endOffset <= range.startOffset()) {
+                startIndex = index;
+            }
+            endOffset = RecordBatches.getEndOffset(data, index);
+        }
+        if (endOffset <= range.startOffset()) {
+            return null;
+        }
+        OffsetRange validRange = new OffsetRange(range.startOffset(), endOffset);
+        int length = validBytes - startIndex;
+        return ranges.admitRange(validRange, records.times().compaction())
+                ? new Result(Unpooled.directBuffer(length).writeBytes(data, startIndex, length), validRange)
+                : null;
+    }
+}
