@@ -6,7 +6,7 @@
 
 **Fix.** The segments of a compacted log, written or merged, end at a quarter of the reserve. A full directory compacts the newest segment too.
 
-**Still open.** A larger segment can come from before the topic was compacted, from an earlier release or from a peer with a larger volume. Replacing it in parts frees nothing before the last part. Raising the reserve by its size was rejected, because an upgrade could then make a directory full. `FullDirectoryCompactionTest.compactsLargeSegmentsFromBeforeTheTopicWasCompacted` is expected to fail.
+**Still open.** A larger segment can come from before the topic was compacted, from an earlier release or from a peer with a larger volume. Replacing it in parts frees nothing before the last part. Replacing the parts from the end and truncating the file after each would, but is untried: it needs a WAL entry that shortens a segment. Raising the reserve by its size was rejected, because an upgrade could then make a directory full. `FullDirectoryCompactionTest.compactsLargeSegmentsFromBeforeTheTopicWasCompacted` is expected to fail.
 
 **Tests.** `FullDirectoryCompactionTest`: `compactsTheNewestSegment`, `compactsALogWhoseSegmentBytesExceedsTheReserve` and `mergesNoSegmentsBeyondWhatTheReserveCanRewrite`.
 

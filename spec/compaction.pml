@@ -2,7 +2,7 @@
  * Compaction of one key on replicas that compact independently and copy ranges from each other.
  *
  * Range 0 has the key's value, range 1 its tombstone, and range 2 optionally a new value. Clean and purge offsets count
- * ranges. Follows CompactionPass, LogCompactor and PurgeGuard.
+ * ranges. Follows CompactionPass, LogCompactor, PeerBatchReader and PurgeGuard.
  */
 #define BROKER_COUNT 3
 #define RANGE_COUNT 3
@@ -55,6 +55,12 @@ byte mapLast[BROKER_COUNT];
 #define ADMITS_SECOND(b, p) (!R(p, 1).purged || !IS_STALE(b))
 #endif
 
+#ifdef NO_PURGED_MAP_CHECK
+#define MAY_MAP_PEER(b, p) (R(b, 0).held && !R(b, 1).held && R(p, 1).held)
+#else
+#define MAY_MAP_PEER(b, p) (R(b, 0).held && !R(b, 1).held && R(p, 1).held && ADMITS_SECOND(b, p))
+#endif
+
 #define setRange(b, r, isHeld, record, clean, isPurged) \
   R(b, r).hasRecord = record; R(b, r).cleanOffset = clean; R(b, r).purged = isPurged; R(b, r).held = isHeld
 
@@ -91,6 +97,11 @@ proctype broker(byte b; byte p; byte q) {
         mapEnd[b] = 2; mapLast[b] = R(b, 1).hasRecord
       :: mapEnd[b] == 0 && R(b, 0).held && R(b, 1).held && R(b, 2).held ->
         mapEnd[b] = 3; mapLast[b] = (R(b, 2).hasRecord -> 2 : R(b, 1).hasRecord)
+      /* Map an absent range from a peer's copy, and later the next held range. */
+      :: mapEnd[b] == 0 && MAY_MAP_PEER(b, p) -> mapEnd[b] = 2; mapLast[b] = R(p, 1).hasRecord
+      :: mapEnd[b] == 0 && MAY_MAP_PEER(b, q) -> mapEnd[b] = 2; mapLast[b] = R(q, 1).hasRecord
+      :: mapEnd[b] == 2 && !R(b, 1).held && R(b, 2).held ->
+        mapEnd[b] = 3; mapLast[b] = (R(b, 2).hasRecord -> 2 : mapLast[b])
 #ifdef NO_CONSECUTIVE_RANGES
       :: mapEnd[b] == 0 && R(b, 0).held && !R(b, 1).held && R(b, 2).held ->
         mapEnd[b] = 3; mapLast[b] = (R(b, 2).hasRecord -> 2 : 0)

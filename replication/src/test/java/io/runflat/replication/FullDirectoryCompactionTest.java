@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.TopicConfig;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -94,8 +95,49 @@ class FullDirectoryCompactionTest {
         assertCompactionFreesThirdDirectory();
     }
 
+    @Test
+    void removesRecordsThatAreSupersededAfterTheFollowerHasLeftTheIsr() {
+        commitCleanKeys();
+        third.reduceFreeSpaceToReserve();
+        cluster.waitUntil(() -> third.directory.getHealth() == DirectoryHealth.FULL);
+        third.reportedHealth = DirectoryHealth.FULL;
+        cluster.commitIsr(1, 2);
+
+        IntStream.range(0, 1_000).forEach(key -> cluster.commitValues(encodeRecord(key, TOMBSTONE)));
+
+        cluster.scheduler.runUntil(() -> third.directory.getHealth() == DirectoryHealth.HEALTHY, 120_000);
+    }
+
+    /** The directory is not full, but within one reserve of it, which pauses the backfill. */
+    @Test
+    void freesTheSpaceForAPausedBackfill() {
+        skipKeysOnThird(IntStream.range(1_000, 1_010), 0);
+        commitKeys(IntStream.range(0, 1_000));
+        Path path = third.directory.getPath();
+        third.fileSystem.setCapacityBytes(third.fileSystem.getTotalBytes(path)
+                - third.fileSystem.getUsableBytes(path)
+                + 2 * third.storageConfig.segments().reservedDiskBytes());
+        cluster.waitUntil(() -> !third.directory.hasSpareSpace());
+        assertThat(third.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+        replicas.forEach(broker -> broker.fenced = false);
+        cluster.publishImage();
+
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+    }
+
     /** The third broker holds the keys below 1,000 and skips {@code keys}. Its backfill asks no fenced peer. */
     private void skipKeysOnThird(IntStream keys, int value) {
+        commitCleanKeys();
+        cluster.isolate(3);
+        cluster.commitIsr(1, 2);
+        keys.forEach(key -> cluster.commitValues(encodeRecord(key, value)));
+        third.getLog().skipTo(replicas.getFirst().getLog().createCommittedSnapshot(), 1_000, 0);
+        replicas.forEach(broker -> broker.fenced = broker != third);
+        cluster.publishImage(3);
+        cluster.network.unblockAllLinks();
+    }
+
+    private void commitCleanKeys() {
         configureTopic(Map.of(
                 "cleanup.policy",
                 "compact",
@@ -107,13 +149,6 @@ class FullDirectoryCompactionTest {
                 "0"));
         setLeaseRenewal(true);
         commitKeys(IntStream.range(0, 1_000));
-        cluster.isolate(3);
-        cluster.commitIsr(1, 2);
-        keys.forEach(key -> cluster.commitValues(encodeRecord(key, value)));
-        third.getLog().skipTo(replicas.getFirst().getLog().createCommittedSnapshot(), 1_000, 0);
-        replicas.forEach(broker -> broker.fenced = broker != third);
-        cluster.publishImage(3);
-        cluster.network.unblockAllLinks();
     }
 
     private void assertCompactionFreesThirdDirectory() {

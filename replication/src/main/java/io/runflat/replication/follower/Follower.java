@@ -343,8 +343,12 @@ public final class Follower {
             return;
         }
         BrokerInfo leader = shard.findBroker(replica.getInfo().leader());
-        if (leader != null && (intake.isInIsr() || intake.canMakeProgress() || intake.needsLogComparison())) {
-            intake.clearRefusal();
+        if (leader != null
+                && (intake.isInIsr()
+                        || intake.canMakeProgress()
+                        || intake.needsLogComparison()
+                        || intake.needsSkip())) {
+            intake.recordSubscription();
             subscribedEpoch = end.epoch();
             stream = receivers.subscribe(leader, kind, this, replica, end);
         } else {

@@ -3,6 +3,7 @@ package io.runflat.replication.follower;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.Impairment;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -12,10 +13,15 @@ import io.runflat.storage.LogStore;
 
 /** Decides whether a follower takes data, from its directory's health and memory, its broker's network, and what the ISR needs. */
 final class IntakePolicy {
+    /** Each skip of a full follower causes a compaction pass over its whole log. */
+    private static final long SKIP_INTERVAL_MS = 60_000;
+
     private final ReplicaState replica;
     private boolean inIsr;
     /** The size of the batch for which the log store last had no capacity, or 0. */
     private int refusedBatchBytes;
+
+    private long nextSkipMs;
 
     IntakePolicy(ReplicaState replica) {
         this.replica = replica;
@@ -64,8 +70,9 @@ final class IntakePolicy {
         return false;
     }
 
-    void clearRefusal() {
+    void recordSubscription() {
         refusedBatchBytes = 0;
+        nextSkipMs = replica.getShard().getTimeMs() + SKIP_INTERVAL_MS;
     }
 
     /**
@@ -84,6 +91,18 @@ final class IntakePolicy {
     boolean needsLogComparison() {
         return replica.getDirectory().getHealth() == DirectoryHealth.FULL
                 && replica.findCommonPrefixEnd().isEmpty();
+    }
+
+    /**
+     * Returns whether a full follower should subscribe to skip to the high watermark. The records that it has missed may
+     * supersede its own, and compaction reads their keys once they are an absent range.
+     */
+    boolean needsSkip() {
+        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                && replica.getTopic().config().isCompacted()
+                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
+                && replica.getShard().getTimeMs() >= nextSkipMs
+                && !replica.getLog().getRanges().listHeldRanges().isEmpty();
     }
 
     /**
