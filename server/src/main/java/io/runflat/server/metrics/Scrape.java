@@ -11,11 +11,14 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricMetadata;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.runflat.common.Digests;
 import io.runflat.common.EventLoop;
 import io.runflat.common.LatencyHistogram;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +36,7 @@ final class Scrape {
     /** Longer than any topic name. Only a group ID can exceed it. */
     private static final int MAX_LABEL_LENGTH = 255;
 
+    private static final int LABEL_DIGEST_BYTES = 16;
     private static final long LOOP_TIMEOUT_MS = 1_000;
     private static final double[] BUCKET_BOUNDS_SECONDS = DoubleStream.concat(
                     Arrays.stream(LatencyHistogram.getBoundsNanos()).mapToDouble(Scrape::toSeconds),
@@ -152,8 +156,10 @@ final class Scrape {
 
     private static String formatLabel(Object value) {
         String text = value instanceof Enum<?> constant ? constant.name().toLowerCase(Locale.ROOT) : value.toString();
-        return text.length() <= MAX_LABEL_LENGTH
-                ? text
-                : "%s...%08x".formatted(text.substring(0, MAX_LABEL_LENGTH), text.hashCode());
+        if (text.length() <= MAX_LABEL_LENGTH) {
+            return text;
+        }
+        byte[] digest = Digests.createSha256().digest(text.getBytes(StandardCharsets.UTF_8));
+        return text.substring(0, MAX_LABEL_LENGTH) + "..." + HexFormat.of().formatHex(digest, 0, LABEL_DIGEST_BYTES);
     }
 }

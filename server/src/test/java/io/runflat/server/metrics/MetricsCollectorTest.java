@@ -33,6 +33,17 @@ class MetricsCollectorTest {
         assertThat(lines).noneMatch(line -> line.startsWith("forged"));
     }
 
+    /** "Aa" and "BB" have the same {@link String#hashCode}. */
+    @Test
+    void longGroupIdsWithOneHashCodeHaveSeparateSeries() {
+        String prefix = "x".repeat(255);
+        List<String> lines = collectLines(scrape -> {
+            scrape.addValue(Metric.GROUP_COMMITTED_OFFSET, 1, prefix + "Aa", "events", 0);
+            scrape.addValue(Metric.GROUP_COMMITTED_OFFSET, 2, prefix + "BB", "events", 0);
+        });
+        assertThat(lines).filteredOn(line -> line.startsWith("runflat_group")).hasSize(2);
+    }
+
     @Test
     void histogramBucketsAreCumulativeAndIncludeTheirBound() {
         LatencyHistogram histogram = new LatencyHistogram();
