@@ -8,8 +8,10 @@
 
 **Fix.** Those other APIs now count the different strings of each hash code.
 
-Still open: one name that is repeated, and keys that collide only modulo the table's size. The generated decoder neither tells the reader which strings are keys nor lets it size a table, so only the decoding timeout covers them.
+That left one key that is repeated, because the generated decoder does not tell the reader which fields are keys. `KeyScanner` therefore scans CreateTopics, AlterConfigs and IncrementalAlterConfigs by their schemas first, and counts the keys of each array.
 
-**Test.** `LargeRequestTest.refusesCollidingTopicNamesBeforeTheirTableGrows`. `refusesARepeatedTopicNameBeforeItsTableGrows` is expected to fail.
+Still open: keys that collide only modulo the table's size. The decoder does not let the reader size a table, so only the decoding timeout covers them.
 
-**Cost.** A set of the strings while a worker decodes a request.
+**Test.** `LargeRequestTest`: `refusesCollidingTopicNamesBeforeTheirTableGrows`, `refusesARepeatedTopicNameBeforeItsTableGrows`, `refusesARepeatedPartitionIndex`, `refusesARepeatedResourceName`, `refusesASettingThatOneResourceRepeats`, `acceptsOneSettingForManyResources`.
+
+**Cost.** A set of the strings while a worker decodes a request, and a second pass over large requests of those three APIs.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -18,12 +19,15 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeRequestTest {
     private static final int PARTITION_COUNT = 5_000;
@@ -163,9 +167,60 @@ class LargeRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "repeated-names-occupy-a-worker", withExceptions = AssertionError.class)
     void refusesARepeatedTopicNameBeforeItsTableGrows() {
         assertCreationIsRefused(_ -> "repeated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7})
+    void refusesARepeatedPartitionIndex(int version) {
+        var created = new CreateTopicsRequestData.CreatableTopic().setName("assigned");
+        for (int index = 0; index < 1_024; index++) {
+            created.assignments()
+                    .add(new CreateTopicsRequestData.CreatableReplicaAssignment().setBrokerIds(List.of(1)));
+        }
+        var request = new CreateTopicsRequestData();
+        request.topics().add(created);
+
+        assertThat(isRefused(request, version)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void refusesARepeatedResourceName(int version) {
+        var request = new AlterConfigsRequestData();
+        for (int index = 0; index < 1_024; index++) {
+            request.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceName("events"));
+        }
+
+        assertThat(isRefused(request, version)).isTrue();
+    }
+
+    @Test
+    void refusesASettingThatOneResourceRepeats() {
+        assertThat(isRefused(createSettingChanges(1, 1_024), 1)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void acceptsOneSettingForManyResources(int version) {
+        assertThat(isRefused(createSettingChanges(1_024, 1), version)).isFalse();
+    }
+
+    private static IncrementalAlterConfigsRequestData createSettingChanges(int resourceCount, int repetitionCount) {
+        var request = new IncrementalAlterConfigsRequestData();
+        for (int index = 0; index < resourceCount; index++) {
+            var resource =
+                    new IncrementalAlterConfigsRequestData.AlterConfigsResource().setResourceName("topic-" + index);
+            for (int count = 0; count < repetitionCount; count++) {
+                resource.configs()
+                        .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
+                                .setName("retention.ms")
+                                .setValue(null));
+            }
+            request.resources().add(resource);
+        }
+        return request;
     }
 
     private void assertCreationIsRefused(IntFunction<String> createName) {
@@ -175,11 +230,15 @@ class LargeRequestTest {
             topics.add(new CreateTopicsRequestData.CreatableTopic().setName(createName.apply(index)));
         }
 
-        client.sendRequest(new CreateTopicsRequestData().setTopics(topics), 7);
+        assertThat(isRefused(new CreateTopicsRequestData().setTopics(topics), 7))
+                .isTrue();
+    }
+
+    private boolean isRefused(ApiMessage request, int version) {
+        client.sendRequest(request, version);
         boolean isRefused = client.isClosedWithin(1_000);
         broker.scheduler.runForMs(120_000); // An accepted request holds its heap until its timeout.
-
-        assertThat(isRefused).isTrue();
+        return isRefused;
     }
 
     private FetchRequestData createWideFetch() {

@@ -2,6 +2,8 @@ package io.runflat.kafka.network;
 
 import io.runflat.common.Clock;
 import io.runflat.common.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -19,6 +21,10 @@ final class CollisionGuard {
 
     private static final int MAX_EQUAL_HASH_COUNT = 256;
     private static final long TIMEOUT_MS = 2_000;
+
+    /** Each of their arrays of structures is a hash table, and different arrays may have the same keys. */
+    private static final Set<ApiKeys> NESTED_TABLE_APIS =
+            EnumSet.of(ApiKeys.CREATE_TOPICS, ApiKeys.ALTER_CONFIGS, ApiKeys.INCREMENTAL_ALTER_CONFIGS);
 
     private final @Nullable Clock clock;
     private final long deadlineMs;
@@ -41,8 +47,8 @@ final class CollisionGuard {
     }
 
     /**
-     * Refuses different strings with one hash code at once, and repeated ones where every string is a key. The timeout
-     * catches all other collisions.
+     * Refuses different strings with one hash code at once, and repeated keys. The timeout catches keys that collide
+     * only modulo the size of a table.
      */
     static CollisionGuard createForWorker(short apiKey, Clock clock) {
         boolean hasOnlyKeys = switch (ApiKeys.forId(apiKey)) {
@@ -59,18 +65,29 @@ final class CollisionGuard {
         return new CollisionGuard(clock, hasOnlyKeys);
     }
 
+    /** Call before {@code body} is decoded. An inline request has too few fields for a table to grow. */
+    void checkRepeatedKeys(ApiKeys apiKey, short version, ByteBuffer body) {
+        if (clock != null && NESTED_TABLE_APIS.contains(apiKey)) {
+            KeyScanner.checkKeys(apiKey.messageType.requestSchemas()[version], body);
+        }
+    }
+
     /** {@code key} is a string or an ID that was just decoded. */
     <T> T recordKey(T key) {
         if (clock == null && ++keyCount > MAX_INLINE_KEY_COUNT) {
             throw new SizeLimitException("more than " + MAX_INLINE_KEY_COUNT + " strings and IDs");
         }
-        if (clock != null
-                && (distinctKeys == null || distinctKeys.add(key))
-                && countsByHash.merge(key.hashCode(), 1, Integer::sum) > MAX_EQUAL_HASH_COUNT) {
+        if (clock != null && (distinctKeys == null || distinctKeys.add(key))) {
+            countHash(countsByHash, key.hashCode());
+        }
+        return key;
+    }
+
+    static void countHash(Map<Integer, Integer> countsByHash, int hash) {
+        if (countsByHash.merge(hash, 1, Integer::sum) > MAX_EQUAL_HASH_COUNT) {
             throw new MalformedDataException(
                     "request has more than " + MAX_EQUAL_HASH_COUNT + " names or IDs with one hash code");
         }
-        return key;
     }
 
     void checkTimeout() {

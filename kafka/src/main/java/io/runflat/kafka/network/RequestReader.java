@@ -74,12 +74,16 @@ final class RequestReader extends ByteBufferAccessor {
     @Override
     public @Nullable List<RawTaggedField> readUnknownTaggedField(
             @Nullable List<RawTaggedField> fields, int tag, int size) {
+        skipTaggedField(buffer(), tag, size);
+        skippedFieldCount += 2;
+        return fields;
+    }
+
+    static void skipTaggedField(ByteBuffer frame, int tag, int size) {
         if (size < 0) {
             throw new MalformedDataException("tagged field " + tag + " has the size " + size);
         }
-        buffer().position(Math.addExact(buffer().position(), size));
-        skippedFieldCount += 2;
-        return fields;
+        frame.position(Math.addExact(frame.position(), size));
     }
 
     /** Strings and byte arrays. Only a Produce frame can be large enough to reach the limit. */
