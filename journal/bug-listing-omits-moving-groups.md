@@ -14,4 +14,4 @@ then gave no incomplete result and 60 errors in 11,452 listings.
 
 **Cost.** A listing that overlaps a handover can fail, and the application must repeat it.
 
-**Open.** By reading, a whole handover can still fit between the client's first requests to two brokers. No request shows that, on Kafka either.
+**Open.** See [the omission after a restart](bug-list-groups-omission.md).

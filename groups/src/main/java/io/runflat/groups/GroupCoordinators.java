@@ -3,6 +3,7 @@ package io.runflat.groups;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.client.MetadataListener;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CoordinatorLookup;
@@ -19,12 +20,15 @@ import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
+import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,12 +44,14 @@ public final class GroupCoordinators {
     private final Shards shards;
     private final OffsetsTopic offsetsTopic;
     private final GroupMemory memory;
+    private final ListingCoverage coverage;
     private final List<ShardCoordinators> coordinatorsByShard = new ArrayList<>();
 
-    private GroupCoordinators(Shards shards, OffsetsTopic offsetsTopic, GroupMemory memory) {
+    private GroupCoordinators(Shards shards, OffsetsTopic offsetsTopic, GroupMemory memory, ListingCoverage coverage) {
         this.shards = shards;
         this.offsetsTopic = offsetsTopic;
         this.memory = memory;
+        this.coverage = coverage;
     }
 
     /**
@@ -54,6 +60,7 @@ public final class GroupCoordinators {
      * @param topicDefaults the source of the offsets topic's {@code min.insync.replicas}
      */
     public static GroupCoordinators start(
+            int brokerId,
             GroupConfig config,
             TopicDefaults topicDefaults,
             Shards shards,
@@ -63,14 +70,27 @@ public final class GroupCoordinators {
         GroupCoordinators result = new GroupCoordinators(
                 shards,
                 new OffsetsTopic(config, topicDefaults, shards, controller),
-                new GroupMemory(config.memoryBytes()));
+                new GroupMemory(config.memoryBytes()),
+                new ListingCoverage(
+                        brokerId, shards.getShards().getFirst().getLoop().getClock()));
         for (Shard shard : shards.getShards()) {
             ShardCoordinators coordinators = new ShardCoordinators(
-                    config, result.memory, shard, shards::hasLease, clock, new SplittableRandom(random.nextLong()));
+                    config,
+                    result.memory,
+                    shard,
+                    shards::hasLease,
+                    result.coverage::recordResignation,
+                    clock,
+                    new SplittableRandom(random.nextLong()));
             result.coordinatorsByShard.add(coordinators);
             shard.getLoop().execute(coordinators::start);
         }
         return result;
+    }
+
+    /** Must receive each image before the shards do. */
+    public MetadataListener getMetadataListener() {
+        return coverage;
     }
 
     /** The estimated heap that counts against {@code group.memory.bytes}. */
@@ -165,13 +185,18 @@ public final class GroupCoordinators {
                 callback);
     }
 
+    /** Fails with {@link GroupError#NOT_COORDINATOR} if a partition of the offsets topic is in no broker's listing. */
     public void listGroups(Consumer<GroupListing> callback) {
-        collectGroups(0, new ArrayList<>(), callback);
+        collectGroups(shards.getImage(), 0, new TreeMap<>(), callback);
     }
 
-    /** Returns whether this broker has stopped coordinating a partition of the offsets topic since the monotonic {@code timeNanos}. */
-    public boolean hasResignedSince(long timeNanos) {
-        return coordinatorsByShard.stream().anyMatch(coordinators -> coordinators.hasResignedSince(timeNanos));
+    /**
+     * Returns whether a partition of the offsets topic may have moved between the listings that a client merges.
+     *
+     * @param firstAttemptNanos the monotonic time at which this broker read the client's first request
+     */
+    public boolean mayOmitMovedGroups(long firstAttemptNanos) {
+        return coverage.mayOmitMovedGroups(firstAttemptNanos);
     }
 
     /**
@@ -182,7 +207,11 @@ public final class GroupCoordinators {
         return coordinatorsByShard.get(shard.getIndex()).listPositions(maxCount);
     }
 
-    private void collectGroups(int shardIndex, List<GroupListing.Entry> groups, Consumer<GroupListing> callback) {
+    private void collectGroups(
+            ClusterImage image,
+            int shardIndex,
+            Map<PartitionId, List<GroupListing.Entry>> groups,
+            Consumer<GroupListing> callback) {
         shards.getShards()
                 .get(shardIndex)
                 .getLoop()
@@ -190,9 +219,13 @@ public final class GroupCoordinators {
                     if (error != GroupError.NONE) {
                         callback.accept(new GroupListing(error, List.of()));
                     } else if (shardIndex + 1 < coordinatorsByShard.size()) {
-                        collectGroups(shardIndex + 1, groups, callback);
+                        collectGroups(image, shardIndex + 1, groups, callback);
+                    } else if (coverage.coversAllPartitions(image, groups.keySet())) {
+                        callback.accept(new GroupListing(
+                                GroupError.NONE,
+                                groups.values().stream().flatMap(List::stream).toList()));
                     } else {
-                        callback.accept(new GroupListing(GroupError.NONE, groups));
+                        callback.accept(new GroupListing(GroupError.NOT_COORDINATOR, List.of()));
                     }
                 }));
     }

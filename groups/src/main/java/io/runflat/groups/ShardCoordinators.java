@@ -13,6 +13,7 @@ import io.runflat.replication.Shard;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -27,21 +28,23 @@ final class ShardCoordinators {
     private final GroupMemory memory;
     private final Shard shard;
     private final BooleanSupplier hasLease;
+    private final Runnable onResigned;
     private final ClusterClock clock;
     private final RandomGenerator random;
-    private volatile long lastResignationNanos = Long.MIN_VALUE;
 
     ShardCoordinators(
             GroupConfig config,
             GroupMemory memory,
             Shard shard,
             BooleanSupplier hasLease,
+            Runnable onResigned,
             ClusterClock clock,
             RandomGenerator random) {
         this.config = config;
         this.memory = memory;
         this.shard = shard;
         this.hasLease = hasLease;
+        this.onResigned = onResigned;
         this.clock = clock;
         this.random = random;
     }
@@ -56,36 +59,38 @@ final class ShardCoordinators {
     }
 
     /**
-     * Adds this shard's groups to {@code groups}, one partition per turn of the loop. Fails if a partition that this broker
+     * Adds this shard's groups to {@code groups} by partition, one partition per turn of the loop. Fails if a partition that this broker
      * leads is still loading or unconfirmed, since the listing would be incomplete.
      */
-    void listGroups(List<GroupListing.Entry> groups, Consumer<GroupError> callback) {
+    void listGroups(Map<PartitionId, List<GroupListing.Entry>> groups, Consumer<GroupError> callback) {
         listNextPartition(
-                List.copyOf(coordinators.values()).iterator(),
+                new TreeMap<>(coordinators).entrySet().iterator(),
                 shard.getLoop().getClock().getMonotonicNanos(),
                 groups,
                 callback);
     }
 
     private void listNextPartition(
-            Iterator<GroupCoordinator> remaining,
+            Iterator<Map.Entry<PartitionId, GroupCoordinator>> remaining,
             long arrivalNanos,
-            List<GroupListing.Entry> groups,
+            Map<PartitionId, List<GroupListing.Entry>> groups,
             Consumer<GroupError> callback) {
         if (!remaining.hasNext()) {
             callback.accept(GroupError.NONE);
             return;
         }
-        remaining
-                .next()
+        Map.Entry<PartitionId, GroupCoordinator> next = remaining.next();
+        next.getValue()
                 .<GroupListing>answerRequest(
                         arrivalNanos,
                         (leader, answer) -> answer.accept(new GroupListing(
                                 GroupError.NONE, leader.groups().listGroups())),
                         error -> new GroupListing(error, List.of()),
                         listing -> {
+                            if (listing.error() == GroupError.NONE) {
+                                groups.put(next.getKey(), listing.groups());
+                            }
                             if (listing.error() == GroupError.NONE || listing.error() == GroupError.NOT_COORDINATOR) {
-                                groups.addAll(listing.groups());
                                 shard.getLoop()
                                         .scheduleNanos(
                                                 0, () -> listNextPartition(remaining, arrivalNanos, groups, callback));
@@ -101,19 +106,10 @@ final class ShardCoordinators {
         return positions;
     }
 
-    /** Thread-safe. */
-    boolean hasResignedSince(long timeNanos) {
-        return lastResignationNanos >= timeNanos;
-    }
-
-    private void recordResignation() {
-        lastResignationNanos = shard.getLoop().getClock().getMonotonicNanos();
-    }
-
     private void addReplica(Partition partition) {
         if (partition.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            GroupCoordinator coordinator = new GroupCoordinator(
-                    config, memory, shard, hasLease, this::recordResignation, partition, clock, random);
+            GroupCoordinator coordinator =
+                    new GroupCoordinator(config, memory, shard, hasLease, onResigned, partition, clock, random);
             coordinators.put(partition.getId(), coordinator);
             coordinator.start(() -> coordinators.remove(partition.getId(), coordinator));
         }

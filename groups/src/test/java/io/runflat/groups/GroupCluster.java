@@ -35,8 +35,10 @@ import io.runflat.testkit.SimulationScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +69,7 @@ public final class GroupCluster {
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final List<GroupCoordinators> brokers = new ArrayList<>();
+    private final Set<Integer> fencedIds = new HashSet<>();
     private final CommitPeriod commitPeriod = new CommitPeriod();
     private final List<Shards> shards = new ArrayList<>();
 
@@ -76,10 +79,13 @@ public final class GroupCluster {
         for (int count = 0; count < 3; count++) {
             addBroker();
         }
+        offsetsTopicExists = false;
+        publishImage();
+        offsetsTopicExists = true;
     }
 
     /** Starts a broker that has to load the log, and returns its ID. */
-    int addBroker() {
+    public int addBroker() {
         return addBroker(MEMORY_BYTES);
     }
 
@@ -96,6 +102,7 @@ public final class GroupCluster {
         FakeShard shard = new FakeShard(loop, replica, this::createImage);
         shards.add(shard);
         brokers.add(GroupCoordinators.start(
+                brokerId,
                 createConfig(memoryBytes),
                 TopicDefaults.STANDARD,
                 shard,
@@ -119,6 +126,23 @@ public final class GroupCluster {
 
     GroupCoordinators getLeader() {
         return brokers.get(log.getInfo().leader());
+    }
+
+    public void setFenced(int brokerId, boolean fenced) {
+        if (fenced) {
+            fencedIds.add(brokerId);
+        } else {
+            fencedIds.remove(brokerId);
+        }
+        publishImage();
+    }
+
+    public void closeReplica(int brokerId) {
+        log.replicas.get(brokerId).close();
+    }
+
+    public void publishImage() {
+        brokers.forEach(broker -> broker.getMetadataListener().applyImage(createImage(), () -> {}));
     }
 
     /** Gives the topic a new ID. */
@@ -248,7 +272,17 @@ public final class GroupCluster {
         for (int id = 0; id < brokers.size(); id++) {
             Endpoint endpoint = new Endpoint("broker-" + id, 9092);
             brokerInfos.put(
-                    id, new BrokerInfo(id, 1, null, Map.of("CLIENT", endpoint), endpoint, 1, List.of(), false, false));
+                    id,
+                    new BrokerInfo(
+                            id,
+                            1,
+                            null,
+                            Map.of("CLIENT", endpoint),
+                            endpoint,
+                            1,
+                            List.of(),
+                            fencedIds.contains(id),
+                            false));
         }
         BrokerOverrides overrides =
                 new BrokerOverrides(new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)));

@@ -115,19 +115,19 @@ final class GroupAdminApis implements ApiFamily {
 
     /**
      * A client merges one listing from each broker, and retries only those that fail with a retriable error. The groups of a partition
-     * that has left this broker since the first attempt may be in no listing, so the result is an error that is not retried.
+     * that has moved since the client began may be in no listing, so the result is an error that is not retried.
      */
     private void listGroups(ListGroupsRequestData request, RequestContext context) {
         AtomicLong listingStartNanos = context.getListingStartNanos();
         long startNanos = listingStartNanos.accumulateAndGet(context.getOrigin().readTimeNanos(), Math::min);
         listings.requestResult(result -> {
-            GroupListing listing = result.error() == GroupError.NONE && coordinators.hasResignedSince(startNanos)
+            GroupListing listing = result.error() == GroupError.NONE && coordinators.mayOmitMovedGroups(startNanos)
                     ? new GroupListing(GroupError.NOT_COORDINATOR, List.of())
                     : result;
             int groupCount = listing.groups().size();
             if (groupCount <= RequestContext.MAX_INLINE_ITEM_COUNT
                     || context.tryReserveHeap((long) groupCount * LISTING_ENTRY_BYTES)) {
-                if (result.error() == GroupError.NONE) {
+                if (result.error() == GroupError.NONE || result.error() == GroupError.NOT_COORDINATOR) {
                     listingStartNanos.set(Long.MAX_VALUE);
                 }
                 context.buildResponse(groupCount, () -> createListResponse(request, context.getPermissions(), listing));

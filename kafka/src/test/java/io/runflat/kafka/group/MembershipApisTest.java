@@ -163,6 +163,7 @@ class MembershipApisTest {
         assertThat(getListingError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
         cluster.moveCoordinator(1);
+        cluster.runForMs(60_000);
 
         assertThat(getListingError()).isEqualTo(Errors.NOT_COORDINATOR);
         assertThat(getListingError()).isEqualTo(Errors.NONE);

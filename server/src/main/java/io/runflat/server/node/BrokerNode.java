@@ -54,6 +54,7 @@ public final class BrokerNode {
                 compactionWorker,
                 lifecycle.getClusterClock());
         groupCoordinators = GroupCoordinators.start(
+                config.identity().brokerId(),
                 config.groups(),
                 config.topicDefaults(),
                 replicaManager,
@@ -98,7 +99,7 @@ public final class BrokerNode {
 
     /** Registers with the controller, retrying without limit. Completes when the broker is serving. */
     public CompletableFuture<Void> start() {
-        return lifecycle.start(List.of(replicaManager));
+        return lifecycle.start(List.of(groupCoordinators.getMetadataListener(), replicaManager));
     }
 
     public CompactionWorker.Statistics getCompactionStatistics() {
