@@ -10,6 +10,8 @@ import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Defines the entries and snapshots of the metadata log, and replays them on controllers and brokers. Single-threaded. */
@@ -71,11 +73,15 @@ public final class CommittedMetadata {
      * two leaders may each have computed an entry with the same version.
      */
     public boolean applyEntry(Position entryPosition, byte[] bytes) {
+        return applyEntry(entryPosition, bytes, state::applyRecord);
+    }
+
+    private boolean applyEntry(Position entryPosition, byte[] bytes, Consumer<MetadataRecord> recordConsumer) {
         Entry entry = ENTRY_CODEC.decode(requireKnownFormat(bytes));
         if (entry.term() != entryPosition.term() || entry.version() != version + 1) {
             return false;
         }
-        entry.records().forEach(state::applyRecord);
+        entry.records().forEach(recordConsumer);
         version = entry.version();
         position = entryPosition;
         // No leader writes a second entry before the formation has committed.
@@ -84,6 +90,31 @@ public final class CommittedMetadata {
             applyOrigin(entry.term(), entry.origin());
         }
         return true;
+    }
+
+    /**
+     * Describes the log that continues {@code prefix} with {@code entries} and ends at {@code endPosition}. The prefix has no
+     * state to which the records could apply, so the result has no broker IDs.
+     */
+    public static LogSummary extendSummary(
+            LogSummary prefix, SequencedMap<Position, byte[]> entries, Position endPosition) {
+        CommittedMetadata metadata = new CommittedMetadata();
+        metadata.version = prefix.version();
+        metadata.history = prefix.history();
+        entries.forEach((entryPosition, bytes) -> metadata.applyEntry(entryPosition, bytes, record -> {
+            if (record instanceof MetadataRecord.Formation) {
+                metadata.state.applyRecord(record);
+            }
+        }));
+        return new LogSummary(
+                prefix.version() == 0 ? metadata.state.getFormationId() : prefix.formationId(),
+                endPosition,
+                metadata.version,
+                metadata.history,
+                Math.max(prefix.committedVersion(), metadata.provenCommittedVersion),
+                Math.max(prefix.commitTerm(), endPosition.term()),
+                List.of(),
+                List.of());
     }
 
     private void applyOrigin(long term, Origin origin) {

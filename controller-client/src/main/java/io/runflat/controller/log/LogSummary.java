@@ -30,10 +30,17 @@ public record LogSummary(
         return lacksCommitOf(other) || other.lacksCommitOf(this) || history.hasTermConflict(other.history);
     }
 
-    /** For a log that continues to {@code endPosition} without a metadata entry. */
+    /** For a log that continues to {@code endPosition} without a metadata entry. As in a recovered log, its commits may be of that term. */
     public LogSummary withPosition(Position endPosition) {
         return new LogSummary(
-                formationId, endPosition, version, history, committedVersion, commitTerm, brokerIds, unfencedBrokerIds);
+                formationId,
+                endPosition,
+                version,
+                history,
+                committedVersion,
+                Math.max(commitTerm, endPosition.term()),
+                brokerIds,
+                unfencedBrokerIds);
     }
 
     public String describeHistory() {

@@ -6,13 +6,26 @@ import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataLog.Position;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Holds the latest {@link LogSummary} of this member, and refuses peers of another history. Thread-safe. */
 final class MemberHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberHistory.class);
+
+    private record Extension(LogSummary prefix, LogSummary result) {}
+
     private @Nullable LogSummary summary;
+    private volatile LogSummary appliedSummary = new CommittedMetadata().createSummary(Position.NONE, 0, 0);
+
+    /** Spares each heartbeat the decoding of the same entries. */
+    private volatile @Nullable Extension lastExtension;
 
     /**
      * Replays a recovered log, including its uncommitted tail. Returns null if this release cannot read it; the controller
@@ -29,14 +42,8 @@ final class MemberHistory {
             }
             for (Path file : segmentFiles) {
                 for (LogEntryProto raftEntry : RaftSegmentScanner.readEntries(file)) {
-                    if (raftEntry.hasStateMachineLogEntry()
-                            && raftEntry.getIndex()
-                                    > snapshots.getCoveredPosition().index()) {
-                        byte[] entry = fragments.addRaftEntry(
-                                raftEntry.getStateMachineLogEntry().getLogData().toByteArray());
-                        if (entry != null) {
-                            metadata.applyEntry(new Position(raftEntry.getTerm(), raftEntry.getIndex()), entry);
-                        }
+                    if (raftEntry.getIndex() > snapshots.getCoveredPosition().index()) {
+                        extractEntry(raftEntry, fragments, metadata::applyEntry);
                     }
                 }
             }
@@ -46,8 +53,69 @@ final class MemberHistory {
         return metadata.createSummary(lastPosition, metadata.getProvenCommittedVersion(), lastPosition.term());
     }
 
+    private static void extractEntry(
+            LogEntryProto raftEntry, EntryFragments fragments, BiConsumer<Position, byte[]> consumer) {
+        if (raftEntry.hasStateMachineLogEntry()) {
+            byte[] entry = fragments.addRaftEntry(
+                    raftEntry.getStateMachineLogEntry().getLogData().toByteArray());
+            if (entry != null) {
+                consumer.accept(new Position(raftEntry.getTerm(), raftEntry.getIndex()), entry);
+            }
+        }
+    }
+
+    /** Returns the recovered or the applied prefix, whichever is later. */
     synchronized @Nullable LogSummary getSummary() {
         return summary;
+    }
+
+    /**
+     * Returns the summary to compare with a peer's. Raft elects by the term of the last entry, committed or not, so the
+     * summary must reach that term. It must also include the metadata entries before it, or a member that has not applied
+     * them yet would seem to lack them.
+     */
+    @Nullable
+    LogSummary summarizeToEnd(RaftLogView log) {
+        LogSummary latest = getSummary();
+        Position endPosition = log.getEndPosition();
+        if (latest == null || endPosition.term() <= latest.position().term()) {
+            return latest;
+        }
+        // A leader may have truncated the recovered tail, so only the applied prefix is known to be in the log.
+        LogSummary extended = extendAppliedSummary(log, endPosition);
+        // Until a snapshot is loaded, or during a truncation, entries are missing. That can only refuse a peer.
+        return extended == null || extended.version() < latest.committedVersion()
+                ? latest.withPosition(endPosition)
+                : extended;
+    }
+
+    /** Returns null if the log changes during the read, or if this release cannot decode it. */
+    private @Nullable LogSummary extendAppliedSummary(RaftLogView log, Position endPosition) {
+        LogSummary prefix = appliedSummary;
+        Extension cached = lastExtension;
+        if (cached != null
+                && cached.prefix().equals(prefix)
+                && cached.result().position().equals(endPosition)) {
+            return cached.result();
+        }
+        try {
+            SequencedMap<Position, byte[]> entries = new LinkedHashMap<>();
+            EntryFragments fragments = new EntryFragments();
+            log.readEntries(prefix.position().index() + 1, endPosition.index())
+                    .forEach(raftEntry -> extractEntry(raftEntry, fragments, entries::put));
+            LogSummary result = CommittedMetadata.extendSummary(prefix, entries, endPosition);
+            lastExtension = new Extension(prefix, result);
+            return result;
+        } catch (IOException | MalformedDataException | IllegalStateException e) {
+            LOG.debug("Cannot summarize the entries from {} to {}", prefix.position(), endPosition, e);
+            return null;
+        }
+    }
+
+    /** {@code applied} describes the controller's state, so it has only committed entries. */
+    void updateAppliedSummary(LogSummary applied) {
+        appliedSummary = applied;
+        updateSummary(applied);
     }
 
     /** Ignores an earlier prefix, such as the controller's state while it replays the recovered log. */
@@ -62,23 +130,7 @@ final class MemberHistory {
     }
 
     /** Both sides treat the exception like an unreachable peer. A peer of an earlier release sends no summary. */
-    void checkPeer(@Nullable LogSummary peerSummary) throws IOException {
-        checkSummaries(getSummary(), peerSummary);
-    }
-
-    /**
-     * The peer adopts the applied position of a status as a bound for its votes. That position can be at an entry of Raft
-     * itself, in a later term than the summary has, and must not belong to another history either.
-     */
-    static void checkStatus(MemberStatus status, @Nullable LogSummary peerSummary) throws IOException {
-        LogSummary own = status.summary();
-        if (own != null) {
-            checkSummaries(
-                    own.withPosition(Positions.getHigher(own.position(), status.appliedPosition())), peerSummary);
-        }
-    }
-
-    private static void checkSummaries(@Nullable LogSummary own, @Nullable LogSummary peerSummary) throws IOException {
+    static void checkPeer(@Nullable LogSummary own, @Nullable LogSummary peerSummary) throws IOException {
         if (own != null && peerSummary != null && own.conflictsWith(peerSummary)) {
             throw new IOException("the logs have different histories: the receiver has " + own.describeHistory()
                     + ", and the sender " + peerSummary.describeHistory()

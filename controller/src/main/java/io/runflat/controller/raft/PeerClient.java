@@ -3,6 +3,7 @@ package io.runflat.controller.raft;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.EventLoop;
 import io.runflat.common.ScheduledTask;
+import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.raft.PeerProtocol.Lane;
 import io.runflat.controller.raft.PeerProtocol.Method;
 import io.runflat.controller.raft.PeerProtocol.Request;
@@ -20,9 +21,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the other members. Thread-safe: only the network loop changes its state. */
 final class PeerClient {
@@ -36,14 +39,16 @@ final class PeerClient {
     private final QuorumConfig config;
     private final Transport transport;
     private final EventLoop loop;
-    private final MemberHistory history;
+    private final Supplier<@Nullable LogSummary> summarySupplier;
     private final Map<Route, PeerConnection> connections = new HashMap<>();
     private final Map<Integer, Integer> protocolVersionsByPeerId = new ConcurrentHashMap<>();
     private long nextCallId;
     private boolean closed;
 
-    PeerClient(QuorumConfig config, Transport transport, EventLoop loop, MemberHistory history) {
-        this.history = history;
+    /** {@code summarySupplier} runs on the thread that sends a request, because it can block. */
+    PeerClient(
+            QuorumConfig config, Transport transport, EventLoop loop, Supplier<@Nullable LogSummary> summarySupplier) {
+        this.summarySupplier = summarySupplier;
         this.config = config;
         this.transport = transport;
         this.loop = loop;
@@ -52,6 +57,7 @@ final class PeerClient {
     /** The result completes within a timeout that grows with the payload; it fails with an {@link IOException}. */
     CompletableFuture<byte[]> sendRequest(int peerId, Method method, byte[] payload) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
+        LogSummary summary = summarySupplier.get();
         loop.execute(() -> {
             if (closed) {
                 result.completeExceptionally(new IOException("The member is closed"));
@@ -59,13 +65,7 @@ final class PeerClient {
                 connections
                         .computeIfAbsent(new Route(peerId, method.getLane()), PeerConnection::new)
                         .sendRequest(
-                                new Request(
-                                        nextCallId++,
-                                        config.getIdentity(),
-                                        peerId,
-                                        method,
-                                        payload,
-                                        history.getSummary()),
+                                new Request(nextCallId++, config.getIdentity(), peerId, method, payload, summary),
                                 result);
             }
         });

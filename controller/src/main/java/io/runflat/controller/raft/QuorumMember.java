@@ -3,6 +3,7 @@ package io.runflat.controller.raft;
 import io.runflat.common.Clock;
 import io.runflat.common.EventLoop;
 import io.runflat.common.file.FileSystem;
+import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.controller.raft.MemberStatus.StorageState;
 import io.runflat.controller.raft.PeerProtocol.Method;
@@ -52,6 +53,7 @@ final class QuorumMember {
     private volatile @Nullable Supplier<MemberStatus> statusSupplier;
     private volatile @Nullable PeerRequestHandler raftHandler;
     private volatile @Nullable EntryWriter writer;
+    private volatile @Nullable RaftLogView logView;
     private volatile Map<Integer, Long> matchIndexes = Map.of();
     private boolean caughtUp;
 
@@ -72,7 +74,7 @@ final class QuorumMember {
         this.dispatcher = dispatcher;
         this.failures = failures;
         directory = new MemberDirectory(config, fileSystem);
-        client = new PeerClient(config, transport, networkLoop, history);
+        client = new PeerClient(config, transport, networkLoop, () -> readSummary(logView));
         peerServer = new PeerServer(config, networkLoop, this::handleRequest);
         poller = new PeerStatusPoller(config.getPeerIds(), client, gate, clock);
         stateMachine = new MetadataStateMachine(directory, dispatcher, failures);
@@ -184,10 +186,13 @@ final class QuorumMember {
         LeaderWatchdog watchdog = new LeaderWatchdog(division, rpc, client);
         // A single voter can lead before start returns.
         writer = entryWriter;
+        // Ratis opens its log before it sends a request, which it can also do before start returns.
+        RaftLogView view = RaftLogView.createView(division, directory.getSnapshots());
+        logView = view;
         try {
             division.getRaftServer().start();
-            statusSupplier = () -> readStatus(division);
             raftHandler = new PeerRequestHandler(division, directory, voteFilter, failures);
+            statusSupplier = () -> readStatus(division, view);
             while (!failures.waitForStop(POLL_INTERVAL_MS)) {
                 if (!division.getInfo().isAlive()) {
                     directory.probeDisk();
@@ -243,31 +248,36 @@ final class QuorumMember {
         }
     }
 
-    private MemberStatus readStatus(RaftServer.Division division) {
-        // Read before the position, which the intact state vouches for; the log before the snapshot that replaces it.
+    private MemberStatus readStatus(RaftServer.Division division, RaftLogView view) {
+        // Read before the position, which the intact state vouches for.
         StorageState state = storageState;
-        Position logPosition = Positions.fromTermIndex(division.getRaftLog().getLastEntryTermIndex());
+        Position endPosition = view.getEndPosition();
         return new MemberStatus(
                 state,
                 division.getInfo().getCurrentTerm(),
-                Positions.getHigher(logPosition, directory.getSnapshots().getCoveredPosition()),
+                endPosition,
                 Positions.fromTermIndex(stateMachine.getLastAppliedTermIndex()),
                 history.getSummary());
     }
 
-    /** Reads the handlers first: once either is present, {@link #history} has the recovered log. */
+    /** {@code view} is null before Ratis runs, when the recovered summary describes the whole log. */
+    private @Nullable LogSummary readSummary(@Nullable RaftLogView view) {
+        return view == null ? history.getSummary() : history.summarizeToEnd(view);
+    }
+
+    /** Once the status supplier is present, {@link #history} has the recovered log. */
     private byte[] handleRequest(Request request) throws IOException {
         Supplier<MemberStatus> currentSupplier = statusSupplier;
-        PeerRequestHandler currentHandler = raftHandler;
         if (currentSupplier == null) {
             throw new IOException("The member is recovering its storage");
         }
-        if (request.method() == Method.GET_STATUS) {
-            MemberStatus status = currentSupplier.get();
-            MemberHistory.checkStatus(status, request.summary());
+        // The peer adopts the positions of a status as bounds for its votes, so the check must see at least that log.
+        MemberStatus status = request.method() == Method.GET_STATUS ? currentSupplier.get() : null;
+        PeerRequestHandler currentHandler = raftHandler;
+        MemberHistory.checkPeer(readSummary(currentHandler == null ? null : logView), request.summary());
+        if (status != null) {
             return PeerProtocol.STATUS_CODEC.encode(status);
         }
-        history.checkPeer(request.summary());
         if (currentHandler == null) {
             throw new IOException("The member is waiting for the status of its peers");
         }

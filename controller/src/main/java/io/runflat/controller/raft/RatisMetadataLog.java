@@ -96,7 +96,7 @@ public final class RatisMetadataLog implements MetadataLog {
 
     @Override
     public void publishSummary(LogSummary summary) {
-        history.updateSummary(summary);
+        history.updateAppliedSummary(summary);
     }
 
     @Override

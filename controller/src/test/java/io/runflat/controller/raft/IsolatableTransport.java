@@ -8,11 +8,13 @@ import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.ProtocolVersions;
 import io.runflat.transport.Transport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Silently drops all messages in both directions while it is isolated. */
 final class IsolatableTransport implements Transport {
     private final Transport delegate;
     private volatile boolean isolated;
+    private volatile boolean dropsAppends;
 
     IsolatableTransport(Transport delegate) {
         this.delegate = delegate;
@@ -22,18 +24,30 @@ final class IsolatableTransport implements Transport {
         this.isolated = isolated;
     }
 
+    /** Drops outbound APPEND_ENTRIES requests, so that this member can win an election but commit nothing. */
+    void setDropsAppends(boolean dropsAppends) {
+        this.dropsAppends = dropsAppends;
+    }
+
+    private boolean isDroppedAppend(ByteBuf request) {
+        return dropsAppends
+                && PeerProtocol.REQUEST_CODEC.decode(request.duplicate()).method()
+                        == PeerProtocol.Method.APPEND_ENTRIES;
+    }
+
     @Override
     public Connection connect(Endpoint endpoint, String serviceName, EventLoop loop, ConnectionListener listener) {
-        return wrapConnection(delegate.connect(endpoint, serviceName, loop, wrapListener(listener)));
+        return wrapConnection(
+                delegate.connect(endpoint, serviceName, loop, wrapListener(listener)), this::isDroppedAppend);
     }
 
     @Override
     public void registerService(String serviceName, EventLoop loop, Function<Connection, ConnectionListener> acceptor) {
         delegate.registerService(
-                serviceName, loop, connection -> wrapListener(acceptor.apply(wrapConnection(connection))));
+                serviceName, loop, connection -> wrapListener(acceptor.apply(wrapConnection(connection, _ -> false))));
     }
 
-    private Connection wrapConnection(Connection connection) {
+    private Connection wrapConnection(Connection connection, Predicate<ByteBuf> isDropped) {
         return new Connection() {
             @Override
             public ByteBuf allocateMessage(int expectedSize) {
@@ -42,7 +56,7 @@ final class IsolatableTransport implements Transport {
 
             @Override
             public void send(ByteBuf message) {
-                if (isolated) {
+                if (isolated || isDropped.test(message)) {
                     message.release();
                 } else {
                     connection.send(message);

@@ -1,37 +1,136 @@
 package io.runflat.controller.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.LogSummary;
 import io.runflat.controller.log.MetadataHistory;
 import io.runflat.controller.log.MetadataLog.Position;
-import io.runflat.controller.raft.MemberStatus.StorageState;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
-/** A follower has applied Raft's own first entry of term 5, and its last metadata entry is of term 1. */
+/** Each log ends with Raft's own first entry of term 5, which no summary of the controller includes. */
 class MemberHistoryTest {
-    private static final Position APPLIED_POSITION = new Position(5, 8);
+    private static final long FORMATION_ID = 7;
 
-    private final MemberStatus status =
-            new MemberStatus(StorageState.INTACT, 5, APPLIED_POSITION, APPLIED_POSITION, createSummary(1, 4));
+    private final MemberHistory history = new MemberHistory();
+    private final List<LogEntryProto> entries = new ArrayList<>();
+    private final RaftLogView log = new RaftLogView() {
+        @Override
+        public Position getEndPosition() {
+            return new Position(entries.getLast().getTerm(), entries.getLast().getIndex());
+        }
+
+        @Override
+        public List<LogEntryProto> readEntries(long firstIndex, long lastIndex) {
+            return entries.stream()
+                    .filter(entry -> entry.getIndex() >= firstIndex && entry.getIndex() <= lastIndex)
+                    .toList();
+        }
+    };
 
     @Test
     void refusesItsStatusToAPeerWithACommitThatItsTermLacks() {
-        assertThatIOException()
-                .isThrownBy(() -> MemberHistory.checkStatus(status, createSummary(2, 10)))
-                .withMessageContaining("different histories");
+        history.updateAppliedSummary(createSummary(1, 4));
+        addRaftEntry(5, 8);
+
+        assertRefused(createSummary(2, 10));
     }
 
     @Test
     void answersAPeerWhoseCommitsItHasOrMayStillReceive() {
-        assertThatNoException().isThrownBy(() -> MemberHistory.checkStatus(status, createSummary(1, 3)));
-        assertThatNoException().isThrownBy(() -> MemberHistory.checkStatus(status, createSummary(5, 10)));
+        history.updateAppliedSummary(createSummary(1, 4));
+        addRaftEntry(5, 8);
+
+        assertAccepted(createSummary(1, 3));
+        assertAccepted(createSummary(5, 10));
+    }
+
+    @Test
+    void logWithoutMetadataRefusesAPeerWithAnEarlierCommit() {
+        history.updateSummary(new CommittedMetadata().createSummary(Position.NONE, 0, 0));
+        addRaftEntry(5, 0);
+
+        assertRefused(createSummary(2, 10));
+    }
+
+    @Test
+    void entriesThatAreNotAppliedYetCountAsPresent() {
+        history.updateAppliedSummary(createSummary(1, 4));
+        addMetadataEntry(1, 5, 5, List.of());
+        addRaftEntry(5, 6);
+
+        assertAccepted(createSummary(1, 5));
+        assertRefused(createSummary(1, 6));
+
+        addMetadataEntry(5, 7, 6, List.of());
+        assertThat(history.summarizeToEnd(log).version()).isEqualTo(6);
+    }
+
+    @Test
+    void formationThatIsNotAppliedYetIdentifiesTheHistory() {
+        history.updateSummary(new CommittedMetadata().createSummary(Position.NONE, 0, 0));
+        addMetadataEntry(1, 1, 1, List.of(new MetadataRecord.Formation(FORMATION_ID, "test")));
+        addRaftEntry(5, 2);
+        assertAccepted(createSummary(1, 1));
+
+        entries.clear();
+        addMetadataEntry(1, 1, 1, List.of(new MetadataRecord.Formation(FORMATION_ID + 1, "test")));
+        addRaftEntry(5, 3);
+        assertRefused(createSummary(1, 1));
+    }
+
+    @Test
+    void truncatedTailOfTheRecoveredLogDoesNotCount() {
+        history.updateSummary(
+                new LogSummary(FORMATION_ID, new Position(1, 6), 6, MetadataHistory.EMPTY, 4, 1, List.of(), List.of()));
+        history.updateAppliedSummary(createSummary(1, 4));
+        addRaftEntry(5, 5);
+
+        assertAccepted(createSummary(1, 4));
+        assertRefused(createSummary(1, 6));
+    }
+
+    private void assertAccepted(LogSummary peerSummary) {
+        assertThatNoException().isThrownBy(() -> MemberHistory.checkPeer(history.summarizeToEnd(log), peerSummary));
+    }
+
+    private void assertRefused(LogSummary peerSummary) {
+        assertThatIOException()
+                .isThrownBy(() -> MemberHistory.checkPeer(history.summarizeToEnd(log), peerSummary))
+                .withMessageContaining("different histories");
+    }
+
+    private void addRaftEntry(long term, long index) {
+        entries.add(LogEntryProto.newBuilder().setTerm(term).setIndex(index).build());
+    }
+
+    private void addMetadataEntry(long term, long index, long version, List<MetadataRecord> records) {
+        byte[] bytes = CommittedMetadata.encodeEntry(ClusterVersion.LATEST, term, version, records);
+        entries.add(LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(bytes)))
+                .build());
     }
 
     private static LogSummary createSummary(long term, long version) {
         return new LogSummary(
-                7, new Position(term, version), version, MetadataHistory.EMPTY, version, term, List.of(), List.of());
+                FORMATION_ID,
+                new Position(term, version),
+                version,
+                MetadataHistory.EMPTY,
+                version,
+                term,
+                List.of(),
+                List.of());
     }
 }

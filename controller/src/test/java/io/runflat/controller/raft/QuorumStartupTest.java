@@ -4,11 +4,19 @@ import static io.runflat.controller.raft.TestQuorum.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.Endpoint;
+import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog.Position;
+import io.runflat.metadata.ClusterVersion;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -185,6 +193,79 @@ class QuorumStartupTest {
             quorum.commitEntries(1);
             quorum.assertConvergence();
         }
+    }
+
+    @Test
+    void uncommittedEntryOfALaterTermDoesNotOverwriteRestoredLogs() throws Exception {
+        try (TestQuorum quorum = new TestQuorum(directory, 3)) {
+            quorum.startAllMembers();
+            quorum.waitUntilIntact();
+            TestMember original = commitMetadataEntries(quorum, 2);
+            long restoredTerm = original.getLeadership().term();
+            List<String> expectedEntries = original.getEntries();
+            quorum.killAllMembers();
+            for (int nodeId = 1; nodeId <= 3; nodeId++) {
+                quorum.saveDisk(nodeId);
+                quorum.wipeDisk(nodeId);
+            }
+
+            // Each elected leader appends Raft's own entry to its log alone, and steps down.
+            quorum.setDropsAppends(true);
+            quorum.startAllMembers();
+            AtomicInteger foundId = new AtomicInteger();
+            waitUntil(
+                    "an entry above term " + restoredTerm,
+                    () -> foundId.updateAndGet(_ -> findMemberAboveTerm(quorum, restoredTerm)) > 0);
+            int emptyId = foundId.get();
+            List<Integer> restoredIds = quorum.getOtherIds(emptyId);
+            quorum.killMembers(restoredIds.toArray(Integer[]::new));
+            quorum.setDropsAppends(false);
+            for (int nodeId : restoredIds) {
+                quorum.restoreDisk(nodeId);
+                quorum.startMember(nodeId).addBrokerPosition(Position.NONE);
+            }
+
+            assertThat(quorum.commitEntries(1).getEntries()).containsSubsequence(expectedEntries);
+            quorum.assertConvergence();
+        }
+    }
+
+    /** Returns a member that has applied {@code entryCount} entries, once all have. The second proves the first committed. */
+    private static TestMember commitMetadataEntries(TestQuorum quorum, int entryCount) {
+        Set<Long> usedTerms = new HashSet<>();
+        waitUntil(entryCount + " metadata entries", () -> {
+            TestMember leader = quorum.waitForLeader();
+            long term = leader.getLeadership().term();
+            if (usedTerms.add(term)) {
+                for (int version = 1; version <= entryCount; version++) {
+                    leader.appendEntry(
+                            term, CommittedMetadata.encodeEntry(ClusterVersion.LATEST, term, version, List.of()));
+                }
+            }
+            return quorum.getRunningMembers().stream()
+                    .allMatch(member -> member.getEntries().size() >= entryCount);
+        });
+        return quorum.waitForLeader();
+    }
+
+    /** Returns the ID of a member whose segment files have an entry above {@code term}, or 0. */
+    private static int findMemberAboveTerm(TestQuorum quorum, long term) {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            for (Path file : quorum.findFiles(nodeId, "log_.*")) {
+                try {
+                    if (Files.size(file) > 0
+                            && RaftSegmentScanner.readEntries(file).stream()
+                                    .anyMatch(entry -> entry.getTerm() > term)) {
+                        return nodeId;
+                    }
+                } catch (NoSuchFileException _) {
+                    // Ratis has renamed the open segment; the next call lists it.
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        }
+        return 0;
     }
 
     /** An election while the disks are full leaves these files empty. */

@@ -101,13 +101,20 @@ final class TestMember implements MetadataLog.Listener {
         transport.setIsolated(isolated);
     }
 
+    void setDropsAppends(boolean dropsAppends) {
+        transport.setDropsAppends(dropsAppends);
+    }
+
     void acceptChannel(Channel channel) {
         nettyTransport.acceptChannel(channel);
     }
 
     /** The entry is {@code name}, padded with zeros to {@code size} bytes. */
     void appendEntry(long term, String name, int size) {
-        byte[] entry = createEntry(name, size);
+        appendEntry(term, createEntry(name, size));
+    }
+
+    void appendEntry(long term, byte[] entry) {
         controllerLoop.execute(() -> log.append(term, entry));
     }
 

@@ -38,6 +38,7 @@ final class TestQuorum implements AutoCloseable {
     private final List<TestMember> startedMembers = new ArrayList<>();
     private final List<String> committedEntries = new ArrayList<>();
     private int nextEntryNumber;
+    private boolean dropsAppends;
 
     /** The ports stay bound for the whole test; the port of a stopped member closes each connection. */
     TestQuorum(Path rootDirectory, int memberCount) throws IOException {
@@ -78,9 +79,16 @@ final class TestQuorum implements AutoCloseable {
 
     TestMember startMember(QuorumConfig config) {
         TestMember member = new TestMember(config);
+        member.setDropsAppends(dropsAppends);
         startedMembers.add(member);
         runningMembers.put(config.nodeId(), member);
         return member;
+    }
+
+    /** Applies to the running members and to those that start later. */
+    void setDropsAppends(boolean dropsAppends) {
+        this.dropsAppends = dropsAppends;
+        runningMembers.values().forEach(member -> member.setDropsAppends(dropsAppends));
     }
 
     void startAllMembers() {
