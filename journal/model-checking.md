@@ -49,7 +49,7 @@ forced leader discards its whole log, because storage cannot truncate committed 
 leader then stayed down for 10 s while both followers caught up, they elected one of themselves and dropped records that the
 forced election had kept. The election now revokes the followers' directory IDs until they are readmitted. Recording them as
 never admitted was rejected: a reassignment would then drop them at once, and k would follow the lower replica count. The cost
-is another forced election if the leader restarts before a follower has rejoined.
+was [another forced election](bug-restart-after-forced-election.md) if the leader restarted before a follower had rejoined.
 
 ## The rollback window cannot be closed
 

@@ -33,6 +33,13 @@
 #define IS_QUORUM(voters) (SIZE((voters) & intact) >= RECOVERY_QUORUM)
 #endif
 
+/* RecoveryElections.hasAllCopies. `voters` have answered with no higher position than the winner's. */
+#if !defined(FORCED_ELECTIONS)
+#define HAS_ALL_COPIES(voters) false
+#else
+#define HAS_ALL_COPIES(voters) (CONTAINS(voters, admitted) && CONTAINS(intact | revoked, admitted))
+#endif
+
 /* The replicas that can win a recovery election. */
 #if defined(NO_INTACT_WINNER)
 #define CANDIDATES admitted
@@ -103,6 +110,9 @@ inline set_replicas(new_replicas) {
     metadata.isr = metadata.isr & metadata.replicas;
     admitted = admitted & metadata.replicas;
     intact = intact & metadata.replicas;
+#ifdef FORCED_ELECTIONS
+    revoked = revoked & metadata.replicas;
+#endif
     shared_slot = (SIZE(shared_slot & metadata.replicas) > 1 -> shared_slot & metadata.replicas : 0)
 }
 
@@ -150,6 +160,9 @@ inline accept_proposal() {
     :: proposal == ADMIT ->
         admitted = admitted | proposed_isr;
         intact = intact | proposed_isr & ~metadata.isr;
+#ifdef FORCED_ELECTIONS
+        revoked = revoked & ~proposed_isr;
+#endif
 #ifdef NO_COMPLETE_REPAIR
         unrepaired = unrepaired & ~(proposed_isr & ~metadata.isr);
 #endif
@@ -268,6 +281,11 @@ end:
 #define VOTERS(broker) (answered & metadata.replicas & \
     (IS_OUTVOTED(0, broker) | IS_OUTVOTED(1, broker) << 1 | IS_OUTVOTED(2, broker) << 2 | IS_OUTVOTED(3, broker) << 3))
 
+/* The answers that are not higher than that of `broker`. */
+#define IS_NOT_HIGHER(voter, broker) (answer[voter % BROKER_COUNT] <= answer[broker])
+#define LOWER_VOTERS(broker) (answered & metadata.replicas & (IS_NOT_HIGHER(0, broker) | \
+    IS_NOT_HIGHER(1, broker) << 1 | IS_NOT_HIGHER(2, broker) << 2 | IS_NOT_HIGHER(3, broker) << 3))
+
 #define HAS_OLD_LEADER (IS_LEADER(0) || IS_LEADER(1) || IS_LEADER(2) || IS_LEADER(BROKER_COUNT - 1))
 
 /* The controller's decisions about one broker. */
@@ -289,7 +307,8 @@ end:
 
     /* RecoveryElections: the highest intact position leads. */
     :: d_step {
-        IS_RECOVERING && CAN_ELECT && HAS(answered & CANDIDATES, broker) && IS_QUORUM(VOTERS(broker)) ->
+        IS_RECOVERING && CAN_ELECT && HAS(answered & CANDIDATES, broker) &&
+            (IS_QUORUM(VOTERS(broker)) || HAS_ALL_COPIES(LOWER_VOTERS(broker))) ->
         admitted = admitted | BIT(broker);
         intact = intact | BIT(broker);
         metadata.isr = BIT(broker);
@@ -307,6 +326,7 @@ end:
         intact = intact | BIT(broker);
 #else
         intact = BIT(broker);
+        revoked = admitted & ~BIT(broker);
 #endif
         metadata.isr = BIT(broker);
         set_leader(broker);

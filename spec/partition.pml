@@ -21,6 +21,11 @@ inline check_invariants() {
         voters = 0;
         FOR_EACH_BROKER(j) { voters = voters | (LOSES_TO(j, i) || !HAS(intact, j) -> BIT(j) : 0) }
         assert(!HAS(intact, i) || !IS_QUORUM(voters) || CONTAINS(disk[i], acknowledged));
+#ifdef FORCED_ELECTIONS
+        voters = 0;
+        FOR_EACH_BROKER(j) { voters = voters | (LOSES_TO(j, i) -> BIT(j) : 0) }
+        assert(!HAS(intact, i) || !HAS_ALL_COPIES(voters) || CONTAINS(disk[i], acknowledged));
+#endif
 
 #ifdef TAIL_JOIN
         assert(!HAS(complete, i) || (absent[i] | disk_absent[i]) == 0)

@@ -57,6 +57,9 @@ byte answered;                             /* The replicas that have answered th
 byte answer[BROKER_COUNT];
 byte complete = INITIAL_REPLICAS;          /* With TAIL_JOIN: the ISR members that are flagged as complete. */
 byte shared_slot;                          /* An original and its substitutes, or nobody. Others have a slot each. */
+#ifdef FORCED_ELECTIONS
+byte revoked;      /* The admitted replicas whose directory a forced election has revoked. */
+#endif
 byte forced_epoch; /* The last epoch that began with a forced election, or 0. */
 
 /* The brokers. */

@@ -190,7 +190,6 @@ class LogSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "restart-after-forced-election", withExceptions = AssertionError.class)
     void winnerLeadsAgainIfItRestartsBeforeAFollowerHasJoined() {
         PartitionId wideId = cluster.createPartition("wide", 1, 2, 3);
         cluster.acceptedLossVersion += 1_000;

@@ -312,6 +312,49 @@ class RecoveryElectionTest {
         assertThat(getPartition().leader()).isEqualTo(1);
     }
 
+    @Test
+    void forcedWinnerLeadsAgainOnceEveryRevokedReplicaHasAnswered() {
+        restartAfterForcedElection();
+        cluster.reportPosition(partitionId, 1, 0, 50);
+        cluster.reportPosition(partitionId, 2, 0, 50);
+        cluster.scheduler.runForMs(OBSERVATION_MS);
+        assertThat(getPartition().leader()).isEqualTo(PartitionInfo.NO_BROKER);
+
+        cluster.reportPosition(partitionId, 3, 0, 3);
+
+        assertThat(getPartition().leader()).isEqualTo(1);
+        assertThat(getPartition().directories()).endsWith(DirectoryId.REVOKED, DirectoryId.REVOKED);
+    }
+
+    @Test
+    void forcedWinnerDoesNotLeadAgainBelowARevokedReplica() {
+        restartAfterForcedElection();
+
+        cluster.reportPosition(partitionId, 1, 0, 40);
+        List.of(2, 3).forEach(brokerId -> cluster.reportPosition(partitionId, brokerId, 0, 50));
+        cluster.scheduler.runForMs(OBSERVATION_MS);
+
+        assertThat(getPartition().leader()).isEqualTo(PartitionInfo.NO_BROKER);
+    }
+
+    @Test
+    void forcedWinnerDoesNotLeadAgainFromAnotherDirectory() {
+        restartAfterForcedElection();
+        cluster.restartBroker(1, cluster.createDirectory());
+
+        List.of(1, 2, 3).forEach(brokerId -> cluster.reportPosition(partitionId, brokerId, LogPosition.NO_EPOCH, 0));
+        cluster.scheduler.runForMs(OBSERVATION_MS);
+
+        assertThat(getPartition().leader()).isEqualTo(PartitionInfo.NO_BROKER);
+    }
+
+    private void restartAfterForcedElection() {
+        restartAllBrokers();
+        cluster.reportPosition(partitionId, 1, 0, 50);
+        cluster.send(createForcedElection(false));
+        restartAllBrokers();
+    }
+
     private void configureTimeout() {
         cluster.recoveryWaitMs = TIMEOUT_MS;
         cluster.restartControllers(cluster.log, TestCluster.CLUSTER_ID);

@@ -41,7 +41,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A committed record is durable on a member of k of the n slots that ever had one admitted. A slot is intact if all its
  * admitted members answer intact. Any n - k + 1 intact slots thus include a replica that holds the record, and the highest
- * position is not below it, even if that log is incomplete. With fewer, only an operator can force an election.
+ * position is not below it, even if that log is incomplete. With fewer, only an operator can force an election,
+ * except as follows.
+ *
+ * <p>A forced election revokes the followers' directories, which can leave fewer than n - k + 1 recorded ones. A revoked
+ * replica holds no counted copy, so the answers of all admitted replicas also suffice if the recorded ones are intact.
  *
  * <p>One intact replica may have lost records unnoticed, by a rollback above its witness or by corruption of its last WAL
  * frame. So the election also waits while all other copies of a record may be on absent replicas.
@@ -193,7 +197,7 @@ public final class RecoveryElections {
             election.searchedMs += elapsedMs;
             return advanceSearch(partitionId, partition, election, candidates);
         }
-        if (!hasQuorum(partition, candidates)) {
+        if (!hasQuorum(partition, candidates) && !hasAllCopies(partition, candidates)) {
             return false;
         }
         // The brokers' own times carry the wait across a change of the active controller.
@@ -339,6 +343,20 @@ public final class RecoveryElections {
 
     private static boolean hasQuorum(PartitionInfo partition, List<Candidate> candidates) {
         return !candidates.isEmpty() && countIntactSlots(partition, candidates) >= getRequiredIntactCount(partition);
+    }
+
+    /**
+     * Returns whether every admitted replica has answered, intact unless it is revoked, and no position is above the intact
+     * ones. A higher one may have records that an intact replica has lost unnoticed.
+     */
+    private static boolean hasAllCopies(PartitionInfo partition, List<Candidate> candidates) {
+        List<Integer> answeredIds = candidates.stream()
+                .filter(candidate -> candidate.intact() || !hasRecordedDirectory(partition, candidate.brokerId()))
+                .map(Candidate::brokerId)
+                .toList();
+        return !answeredIds.isEmpty()
+                && groupAdmittedReplicasBySlot(partition).stream().allMatch(answeredIds::containsAll)
+                && Collections.max(candidates, CANDIDATE_ORDER).intact();
     }
 
     private static long countIntactSlots(PartitionInfo partition, List<Candidate> candidates) {
