@@ -7,6 +7,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.controller.log.CommittedMetadata;
 import io.runflat.controller.log.MetadataLog.Position;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.MetadataRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -238,8 +239,9 @@ class QuorumStartupTest {
             long term = leader.getLeadership().term();
             if (usedTerms.add(term)) {
                 for (int version = 1; version <= entryCount; version++) {
-                    leader.appendEntry(
-                            term, CommittedMetadata.encodeEntry(ClusterVersion.LATEST, term, version, List.of()));
+                    // The text makes the entries distinct for TestMember, which reads them as names.
+List<MetadataRecord> records = List.of(new MetadataRecord.Formation(7, "term-" + term + "-" + version));
+leader.appendEntry(term, CommittedMetadata.encodeEntry(ClusterVersion.LATEST, term, version, records));
                 }
             }
             return quorum.getRunningMembers().stream()
