@@ -240,8 +240,10 @@ class QuorumStartupTest {
             if (usedTerms.add(term)) {
                 for (int version = 1; version <= entryCount; version++) {
                     // The text makes the entries distinct for TestMember, which reads them as names.
-List<MetadataRecord> records = List.of(new MetadataRecord.Formation(7, "term-" + term + "-" + version));
-leader.appendEntry(term, CommittedMetadata.encodeEntry(ClusterVersion.LATEST, term, version, records));
+                    List<MetadataRecord> records =
+                            List.of(new MetadataRecord.Formation(7, "term-" + term + "-" + version));
+                    leader.appendEntry(
+                            term, CommittedMetadata.encodeEntry(ClusterVersion.LATEST, term, version, records));
                 }
             }
             return quorum.getRunningMembers().stream()
