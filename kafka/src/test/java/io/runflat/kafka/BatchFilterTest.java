@@ -2,26 +2,39 @@ package io.runflat.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.kafka.record.BatchFilter;
 import io.runflat.kafka.record.DecodedRecord;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.compress.GzipOutputStream;
+import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.xerial.snappy.SnappyOutputStream;
 
 class BatchFilterTest {
     private final BatchFilter filter = new BatchFilter();
@@ -76,6 +89,69 @@ class BatchFilterTest {
             assertThat(Arrays.equals(record.key(), field) && Arrays.equals(record.value(), field))
                     .isTrue();
         });
+    }
+
+    /** The values repeat at a distance that the default window or block size of the codec does not span. */
+    @ParameterizedTest
+    @CsvSource({"zstd, 800000, 1500000, 26", "zstd, 10000, 2200000, 26", "lz4, 40000, 0, 100", "snappy, 2000, 0, 8000"})
+    void batchOfALargerWindowKeepsItsRatio(String codec, int randomBytes, int zeroBytes, int recordCount)
+            throws IOException {
+        byte[] value = new byte[randomBytes];
+        new Random(1).nextBytes(value);
+        SimpleRecord[] records = new SimpleRecord[recordCount];
+        Arrays.fill(records, new SimpleRecord(1, new byte[1], Arrays.copyOf(value, randomBytes + zeroBytes)));
+
+        assertFilteredSize(codec, records, 0, 1.05);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gzip", "lz4", "zstd"})
+    void largeBatchOfAHigherLevelDoesNotGrow(String codec) throws IOException {
+        Random random = new Random(1);
+        SimpleRecord[] records = new SimpleRecord[6_500];
+        for (int index = 0; index < records.length; index++) {
+            String value = random.ints(index == 0 ? 1_000 : 100, 0, 500)
+                    .mapToObj(word -> "field" + word * word)
+                    .collect(Collectors.joining(","));
+            records[index] = new SimpleRecord(1, new byte[1], value.getBytes(StandardCharsets.UTF_8));
+        }
+
+        assertFilteredSize(codec, records, 1 << 20, 1);
+    }
+
+    /** Removes the first record from a batch that has the codec's highest ratio. */
+    private void assertFilteredSize(String codec, SimpleRecord[] records, int minSizeBytes, double maxGrowth)
+            throws IOException {
+        ByteBuf plain = Unpooled.wrappedBuffer(
+                MemoryRecords.withRecords(Compression.NONE, records).buffer());
+        ByteBuf batch = Unpooled.buffer().writeBytes(plain, RecordBatches.HEADER_SIZE);
+        OutputStream target = new ByteBufOutputStream(batch);
+        try (OutputStream compressor = switch (codec) {
+            case "gzip" -> new GzipOutputStream(target, 8_192, 9);
+            case "snappy" -> new SnappyOutputStream(target, 65_536);
+            case "lz4" -> new Lz4BlockOutputStream(target, 7, 17, false, false);
+            default -> new ZstdOutputStream(target, 19).setLong(26);
+        }) {
+            compressor.write(ByteBufUtil.getBytes(plain));
+        }
+        RecordBatches.setRecords(batch, records.length, 1);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, CompressionType.forName(codec).id, 1);
+        assertThat(batch.writerIndex()).isGreaterThan(minSizeBytes);
+        ByteBuf filtered = Unpooled.buffer().writeZero(7);
+
+        filter.filterBatch(batch, 0, (offset, _, _, _, _) -> offset > 0, filtered);
+
+        assertThat(filtered.skipBytes(7).readableBytes()).isLessThanOrEqualTo((int) (maxGrowth * batch.writerIndex()));
+        int offset = 1;
+        for (var filteredBatch :
+                MemoryRecords.readableRecords(filtered.nioBuffer()).batches()) {
+            filteredBatch.ensureValid();
+            for (var record : filteredBatch) {
+                assertThat(record.offset()).isEqualTo(offset);
+                assertThat(record.value().equals(records[offset++].value())).isTrue();
+            }
+        }
+        assertThat(offset).isEqualTo(records.length);
     }
 
     @Test

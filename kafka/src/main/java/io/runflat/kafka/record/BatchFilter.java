@@ -28,6 +28,9 @@ import org.xerial.snappy.SnappyError;
 public final class BatchFilter implements RecordFilter {
     private static final OutputStream DISCARDED = OutputStream.nullOutputStream();
 
+    /** The clients' default fetch size per partition, and just below the default of {@code max.message.bytes}. */
+    private static final int MAX_GROWN_BATCH_BYTES = 1 << 20;
+
     private final MessageDigest sha256 = Digests.createSha256();
     private final BufferSupplier codecBuffers = BufferSupplier.create();
     private final byte[] window = new byte[16 * 1024];
@@ -73,7 +76,7 @@ public final class BatchFilter implements RecordFilter {
             return true;
         }
         int outputIndex = output.writerIndex();
-        copyRecords(source, index, retained, output.writeBytes(source, index, RecordBatches.HEADER_SIZE));
+        compressRecords(source, index, retained, output.writeBytes(source, index, RecordBatches.HEADER_SIZE));
         RecordBatches.setRecords(
                 output.slice(outputIndex, output.writerIndex() - outputIndex),
                 retained.cardinality(),
@@ -115,11 +118,38 @@ public final class BatchFilter implements RecordFilter {
         return MAX_KEY_BYTES;
     }
 
-    /** Appends the records with the indexes in {@code retained}, in the batch's codec. */
-    private void copyRecords(ByteBuf source, int index, BitSet retained, ByteBuf output) {
-        try (RecordInput input = openRecords(source, index);
-                DataOutputStream records = new DataOutputStream(
-                        Decompressors.openCompressor(getCodecId(source, index), new CodecOutput(output)))) {
+    /**
+     * Appends the records with the indexes in {@code retained}, in the batch's codec. A batch does not state its producer's
+     * level or window, so stronger settings are tried while the output is too large.
+     */
+    private void compressRecords(ByteBuf source, int index, BitSet retained, ByteBuf output) {
+        int codecId = getCodecId(source, index);
+        int sourceBytes = RecordBatches.getSize(source, index);
+        long maxBatchBytes = Math.max(sourceBytes, Math.min(2L * sourceBytes, MAX_GROWN_BATCH_BYTES));
+        int startIndex = output.writerIndex();
+        CodecOutput target = new CodecOutput(output);
+        try {
+            int contentBytes = copyRecords(source, index, retained, Decompressors.openCompressor(codecId, target));
+            for (int level : Decompressors.getLongRangeLevels(codecId)) {
+                if (RecordBatches.HEADER_SIZE + output.writerIndex() - startIndex <= maxBatchBytes) {
+                    return;
+                }
+                output.writerIndex(startIndex);
+                copyRecords(
+                        source,
+                        index,
+                        retained,
+                        Decompressors.openLongRangeCompressor(codecId, level, contentBytes, target));
+            }
+        } catch (IOException | RuntimeException | SnappyError e) {
+            throw describeFailure(source, index, e);
+        }
+    }
+
+    /** Closes {@code compressor}, and returns the number of bytes written to it. */
+    private int copyRecords(ByteBuf source, int index, BitSet retained, OutputStream compressor) throws IOException {
+        try (DataOutputStream records = new DataOutputStream(compressor);
+                RecordInput input = openRecords(source, index)) {
             for (int recordIndex = 0; recordIndex < retained.length(); recordIndex++) {
                 int length = ByteUtils.readVarint(input);
                 if (retained.get(recordIndex)) {
@@ -127,8 +157,7 @@ public final class BatchFilter implements RecordFilter {
                 }
                 transferBytes(input, length, retained.get(recordIndex) ? records : DISCARDED);
             }
-        } catch (IOException | RuntimeException | SnappyError e) {
-            throw describeFailure(source, index, e);
+            return records.size();
         }
     }
 

@@ -1,6 +1,8 @@
 package io.runflat.kafka.record;
 
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.runflat.common.MalformedDataException;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -8,11 +10,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.xerial.snappy.SnappyOutputStream;
 
 /** Opens decompression streams whose memory does not depend on sizes that the input declares. */
 public final class Decompressors {
@@ -29,6 +33,10 @@ public final class Decompressors {
 
     /** The densest Snappy element copies 64 bytes and takes 3. */
     private static final long MAX_SNAPPY_EXPANSION = 22;
+
+    private static final int SNAPPY_MAX_MATCH_DISTANCE = 64 * 1024;
+    private static final int LZ4_BLOCK_SIZE_4_MIB = 7;
+    private static final int ZSTD_MIN_WINDOW_LOG = 10;
 
     private Decompressors() {}
 
@@ -52,6 +60,33 @@ public final class Decompressors {
 
     static OutputStream openCompressor(int codecId, ByteBufferOutputStream output) {
         return CODECS.get(codecId).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2);
+    }
+
+    /** Returns the levels for {@link #openLongRangeCompressor}, fastest first. Snappy has one, and no compression none. */
+    static List<Integer> getLongRangeLevels(int codecId) {
+        return switch (CompressionType.forId(codecId)) {
+            case NONE -> List.of();
+            case GZIP -> List.of(9);
+            case SNAPPY -> List.of(0);
+            case LZ4 -> List.of(9, 17);
+            case ZSTD -> List.of(3, 9, 19);
+        };
+    }
+
+    /** Uses the codec's largest block size, or a zstd window that spans {@code contentBytes}. */
+    static OutputStream openLongRangeCompressor(int codecId, int level, int contentBytes, ByteBufferOutputStream output)
+            throws IOException {
+        return switch (CompressionType.forId(codecId)) {
+            case NONE -> output;
+            case GZIP -> Compression.gzip().level(level).build().wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2);
+            case SNAPPY -> new SnappyOutputStream(output, SNAPPY_MAX_MATCH_DISTANCE);
+            case LZ4 -> new Lz4BlockOutputStream(output, LZ4_BLOCK_SIZE_4_MIB, level, false, false);
+            case ZSTD -> {
+                int windowLog =
+                        Math.max(ZSTD_MIN_WINDOW_LOG, Integer.SIZE - Integer.numberOfLeadingZeros(contentBytes - 1));
+                yield new BufferedOutputStream(new ZstdOutputStreamNoFinalizer(output, level).setLong(windowLog));
+            }
+        };
     }
 
     static InputStream openStream(int codecId, ByteBuffer source, long limitBytes, BufferSupplier buffers) {
