@@ -7,6 +7,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.file.FileHandle;
 import io.runflat.common.file.FileSystem.OpenMode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,6 +159,53 @@ final class SharedFileTest {
         }
 
         assertThat(storage.startDirectory().directory.getId()).isNotEqualTo(originalId);
+    }
+
+    /** The positions are in the magic number, the format version, the sequence and the checksum. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 15, 47})
+    void corruptTrailersKeepTheIdAndTheBatches(int position) throws IOException {
+        batches.addAll(storage.appendCommittedBatches(storage.findLog(0), 20, BATCH_SIZE));
+        storage.losePower();
+        for (Path file : storage.listFiles(".data")) {
+            storage.fileSystem.corruptByte(file, storage.config.wal().fileBytes() + position);
+        }
+
+        assertThat(storage.startDirectory().directory.getId()).isEqualTo(originalId);
+        storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    @Test
+    void zeroFilledTrailerOfASpareFileKeepsTheId() throws IOException {
+        storage.closeDirectory();
+        fillWithZeros(storage.listFiles(".data").getLast(), storage.config.wal().fileBytes());
+
+        assertThat(storage.startDirectory().directory.getId()).isEqualTo(originalId);
+    }
+
+    /** No header remains that declares the lost frames synced. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4_096})
+    void zeroFilledEndOfTheLastWrittenFileReplacesTheId(int startPosition) throws IOException {
+        storage.losePower();
+        Path lastWrittenFile = null;
+        for (Path file : storage.listFiles(".data")) {
+            try (FileHandle handle = storage.fileSystem.openFile(file, OpenMode.BUFFERED)) {
+                ByteBuffer sequence = ByteBuffer.allocate(Long.BYTES);
+                handle.read(sequence, Long.BYTES);
+                lastWrittenFile = sequence.getLong(0) > 0 ? file : lastWrittenFile;
+            }
+        }
+        fillWithZeros(lastWrittenFile, startPosition);
+
+        assertThat(storage.startDirectory().directory.getId()).isNotEqualTo(originalId);
+    }
+
+    private void fillWithZeros(Path file, int startPosition) throws IOException {
+        try (FileHandle handle = storage.fileSystem.openFile(file, OpenMode.BUFFERED)) {
+            handle.write(ByteBuffer.allocate((int) handle.getSize() - startPosition), startPosition);
+            handle.sync();
+        }
     }
 
     @Test

@@ -60,6 +60,11 @@ record FrameHeader(
         return magic == MAGIC || magic == COMPRESSED_MAGIC || buffer.getLong(index + Long.BYTES) == expectedSequence;
     }
 
+    /** Returns whether a block has the magic number or a format version, and so was not overwritten as a whole. */
+    static boolean hasMagicOrVersion(ByteBuffer buffer, int index) {
+        return buffer.getInt(index) == MAGIC || FormatVersion.isSupported(buffer.getInt(index + Integer.BYTES));
+    }
+
     void encodeHeader(ByteBuffer frame, long salt) {
         frame.slice(0, SIZE)
                 .putInt(isCompressed ? COMPRESSED_MAGIC : MAGIC)

@@ -34,6 +34,7 @@ public final class WalRecovery {
     private final Map<WalFile, Long> firstSequences = new LinkedHashMap<>();
     private final List<WalFile> liveFiles = new ArrayList<>();
     private final List<Path> unusableFiles = new ArrayList<>();
+    private final List<WalFile> filesWithOverwrittenTrailer = new ArrayList<>();
     private ByteBuffer content = Blocks.allocateBuffer(BLOCK_SIZE);
     private ByteBuffer decompressed = Blocks.allocateBuffer(BLOCK_SIZE);
     private WalCursor cursor = WalCursor.beforeAnyFile(1);
@@ -72,21 +73,39 @@ public final class WalRecovery {
                 endIndex);
         sharedEndIndex = endIndex;
         for (int index = firstIndex; index < endIndex; index++) {
-            WalFile file = new WalFile(index, 0, true);
-            try (FileHandle handle = openFile(file)) {
-                long trailerPosition = Blocks.alignDown(handle.getSize()) - BLOCK_SIZE;
-                if (trailerPosition > 0
-                        && (readSequence(handle, file, trailerPosition) == FrameHeader.UNUSED_FILE.sequence()
-                                || context.blockReader().isBadBlock(getPath(file), trailerPosition))) {
-                    firstSequences.put(
-                            new WalFile(index, Math.toIntExact(trailerPosition), true), readSequence(handle, file, 0));
-                } else {
-                    sharedFileLost = true;
-                }
+            try (FileHandle handle = openFile(new WalFile(index, 0, true))) {
+                sharedFileLost |= !loadSharedFile(handle, index);
             } catch (NoSuchFileException e) {
                 sharedFileLost = true;
             }
         }
+    }
+
+    /**
+     * Returns false if the file may be truncated or overwritten. With a damaged trailer, the configured size and an intact
+     * first header are the evidence against that.
+     */
+    private boolean loadSharedFile(FileHandle handle, int index) throws IOException {
+        long trailerPosition = Blocks.alignDown(handle.getSize()) - BLOCK_SIZE;
+        if (trailerPosition <= 0 || trailerPosition > Integer.MAX_VALUE) {
+            return false;
+        }
+        WalFile file = new WalFile(index, (int) trailerPosition, true);
+        long firstSequence = readSequence(handle, file, 0);
+        long trailerSequence = readSequence(handle, file, trailerPosition);
+        if (trailerSequence != FrameHeader.UNUSED_FILE.sequence()
+                && !context.blockReader().isBadBlock(getPath(file), trailerPosition)) {
+            if (trailerSequence != DAMAGED_FIRST_BLOCK
+                    || firstSequence == DAMAGED_FIRST_BLOCK
+                    || file.sizeBytes() != context.config().wal().fileBytes()) {
+                return false;
+            }
+            if (!FrameHeader.hasMagicOrVersion(content, 0)) {
+                filesWithOverwrittenTrailer.add(file);
+            }
+        }
+        firstSequences.put(file, firstSequence);
+        return true;
     }
 
     /** Counts the recycled files. */
@@ -95,8 +114,11 @@ public final class WalRecovery {
                 firstSequences.keySet().stream().filter(file -> !file.shared()).count();
     }
 
+    /** After the replay. The write that replaced a trailer may also have replaced the frames between the cursor and it. */
     public boolean hasLostFile() {
-        return sharedFileLost || !unusableFiles.isEmpty();
+        return sharedFileLost
+                || !unusableFiles.isEmpty()
+                || (filesWithOverwrittenTrailer.contains(cursor.file()) && !cursor.isAtEndOfFile());
     }
 
     /** Returns whether replay ended at the remains of a frame, which may have been durable. */
