@@ -35,8 +35,18 @@ public final class RunflatCommand {
 
     /** @param additionalCommands the classes of subcommands from outside the production archive */
     public static void runAndExit(String[] arguments, Class<?>... additionalCommands) {
-        Logging.configureForTool();
-        System.exit(createCommandLine(additionalCommands).execute(arguments));
+        // Before the arguments are parsed, which takes longer than the start of the JVM.
+        if (arguments.length == 2 && arguments[0].equals("server")) {
+            ShutdownHook.installHook();
+        }
+        int exitCode;
+        try {
+            Logging.configureForTool();
+            exitCode = createCommandLine(additionalCommands).execute(arguments);
+        } finally {
+            ShutdownHook.removeHook();
+        }
+        System.exit(exitCode);
     }
 
     static CommandLine createCommandLine(Class<?>... additionalCommands) {

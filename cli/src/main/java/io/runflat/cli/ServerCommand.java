@@ -1,6 +1,7 @@
 package io.runflat.cli;
 
 import io.runflat.server.config.ConfigException;
+import io.runflat.server.config.DataDirectoryPaths;
 import io.runflat.server.config.Machine;
 import io.runflat.server.config.NodeConfig;
 import io.runflat.server.config.PropertiesFile;
@@ -55,6 +56,9 @@ final class ServerCommand implements Callable<Integer> {
         try {
             config = NodeConfig.parseEntries(
                     PropertiesFile.readEntries(configFile, warningHandler), machine, warningHandler);
+            if (isCheckOnly) {
+                DataDirectoryPaths.checkPaths(config.getDirectories());
+            }
         } catch (ConfigException e) {
             String.valueOf(e.getMessage())
                     .lines()
@@ -82,7 +86,7 @@ final class ServerCommand implements Callable<Integer> {
         try {
             NodeProcess process =
                     NodeProcess.create(configFile, config, HostAccess.UNRESTRICTED, ServerCommand::exitWithError);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(process), "shutdown"));
+            ShutdownHook.setAction(() -> shutDownNode(process));
             process.start();
         } catch (IOException e) {
             exitWithError(String.valueOf(e.getMessage()));

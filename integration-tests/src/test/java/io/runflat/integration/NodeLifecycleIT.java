@@ -47,6 +47,17 @@ class NodeLifecycleIT {
     }
 
     @Test
+    void sigtermWhileReadingTheConfigurationExitsWithCode0() throws IOException {
+        Path pipe = directory.resolve("node.properties");
+        ExternalCommand.runCommand(directory, "mkfifo", pipe);
+        // Opening the pipe blocks until the server opens it, and the server's read blocks until it is closed.
+        try (ExternalCommand server = new ExternalCommand(directory, LAUNCHER, "server", pipe);
+                var _ = Files.newOutputStream(pipe)) {
+            server.requestStop().expectExitCode(0);
+        }
+    }
+
+    @Test
     void rollingRestartExitsWithCode0AndKeepsRecords() throws Exception {
         try (LocalCluster cluster = LocalCluster.startCluster(TestCluster.createOptions(directory, 3, 3))) {
             JavaClients clients = new JavaClients(cluster.getBootstrapServers());
