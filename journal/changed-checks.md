@@ -144,6 +144,18 @@ Covers every test, checker and tool of that commit that was changed or deleted s
 | `RecoveryWaitIT` replaces the script of the restarted recovery wait | As strict: both allow 20 s with two serving replicas. It sets the former default of 10 s. It fails on 0.2.0 |
 | `TombstoneRetentionIT` replaces the script of the early purge | As strict for that bug: on 0.2.0 the tombstone is gone after 7 of 20 s. If no read sees the value, the time counts from the broker's start, which is a few seconds more lenient. `CompactionTest` has the case without that race |
 
+## Eighth review, from commit c4999c1d to 4de8c14c
+
+Covers these four files only.
+
+| Change | Verdict |
+|---|---|
+| `RetentionChecker` measures an uncompacted range by its committed batches (`5c8e5d42`) | As strict, by reading: the limit is the same, and so is the size of a whole segment. A partial one has its exact size in place of the replica's estimate, which can err in both directions |
+| `PermanentLoss` unregisters a lost broker that reserves a topic name (`400a4604`) | **Weaker, and necessary** while that known issue is open: the scenario no longer shows it, and only the expected failure in `TopicRecreationTest` does. It acts only if that broker was a whole ISR of a deleted topic. It reassigns only partitions on all brokers, which were exempt from replacement and must now converge |
+| `RetentionTest` raises the reserve in the test of a partial pass (`3ccea053`) | As strict: that keeps its segments at 45,000 bytes. It still fails when the fix of `d7dabfc0` is reverted |
+| `RetentionTest` gains two tests of a backlog with tombstones (`f5c81592`) | Stricter. The passing test has the same set-up as the expected failure, so that one cannot hide a broken set-up |
+| `EmptiedSegmentsIT` is new (`bc230c1b`) | Nothing was lost, but **its Java case does not reliably detect its bug.** With `skipKnownGaps` disabled, it passed in 36 s of the allowed 60 s, against 4 s, in one run each. Two tests of `FetchGapTest` fail deterministically for that change. The other clients' cases were not run, and do not bound the first offset from above |
+
 ## Checks that were relaxed after a failure
 
 | Relaxation | State in 0.3.0 |
