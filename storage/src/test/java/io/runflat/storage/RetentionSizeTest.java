@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sizes and lookups of a log whose tail and extents overlap, or whose extents were replaced. */
 final class RetentionSizeTest {
@@ -166,6 +168,35 @@ final class RetentionSizeTest {
 
         setRetentionBytes(10 * BATCH_SIZE, 60_000);
         storage.scheduler.runUntil(() -> log.getStartOffset() == 1, 1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {500, 1_500})
+    void olderBatchesOfTheActiveSegmentDoNotCountAsWithinTheMinimumLag(long lagMs) {
+        List<TestBatch> batches = storage.appendCommittedBatches(log, 1, BATCH_SIZE);
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+        compactRange(0, batches, 1);
+        setRetentionBytes(10 * BATCH_SIZE, lagMs);
+
+        for (int index = 0; index < 40; index++) {
+            storage.appendCommittedBatches(log, 1, BATCH_SIZE);
+            storage.scheduler.runForMs(250);
+        }
+
+        assertThat(log.getStartOffset()).isZero();
+    }
+
+    @Test
+    void burstWithinTheMinimumLagCountsAfterAnIdlePeriod() {
+        List<TestBatch> batches = storage.appendCommittedBatches(log, 1, BATCH_SIZE);
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+        compactRange(0, batches, 1);
+        setRetentionBytes(10 * BATCH_SIZE, 60_000);
+        storage.scheduler.runForMs(120_000);
+
+        storage.appendCommittedBatches(log, 20, BATCH_SIZE);
+
+        storage.scheduler.runUntil(() -> log.getStartOffset() == 1, FLUSH_WAIT_MS);
     }
 
     @Test

@@ -13,9 +13,11 @@ final class LogRetention {
     private final JournaledLog log;
     private final LogState state;
     private final PartialExtentSizes sizes;
+    private final LagWindow lagWindow;
 
     LogRetention(JournaledLog log, LogRanges ranges) {
         this.sizes = new PartialExtentSizes(log, ranges);
+        this.lagWindow = new LagWindow(log);
         this.log = log;
         this.state = log.state;
     }
@@ -59,10 +61,10 @@ final class LogRetention {
         }
         // The sums are not added, because a peer may have applied the uncompacted keys to the clean extents.
         long cleanBytes = 0;
-        long uncompactedBytes = !config.isCompacted() || config.minCompactionLagMs() > 0
-                ? state.measureUnflushedBytes(
-                        state.extents.findLastEnd(Long.MAX_VALUE), state.tail.getCommittedOffset())
-                : 0;
+        long uncompactedStartOffset = findCountedStartOffset(times);
+        long uncompactedBytes = state.measureUnflushedBytes(
+                Math.max(uncompactedStartOffset, state.extents.findLastEnd(Long.MAX_VALUE)),
+                state.tail.getCommittedOffset());
         long highestCleanOffset = 0;
         for (Extent extent : state.extents.getExtents().reversed()) {
             if (Math.max(cleanBytes, uncompactedBytes) >= config.retentionBytes()) {
@@ -70,7 +72,9 @@ final class LogRetention {
             }
             long cleanOffset = extent.segment().compaction().cleanOffset();
             if (extent.isHeld() && cleanOffset >= highestCleanOffset) {
-                if (!config.isCompacted() || isWithinLag(extent, times)) {
+                if (!config.isCompacted()
+                        || (extent.startOffset() >= uncompactedStartOffset
+                                && !extent.segment().compaction().isCompacted())) {
                     uncompactedBytes += sizes.measureMinBytes(extent);
                 } else if (extent.endOffset() <= cleanOffset) {
                     cleanBytes += sizes.measureMinBytes(extent);
@@ -81,11 +85,14 @@ final class LogRetention {
         return 0;
     }
 
-    private boolean isWithinLag(Extent extent, RetentionTimes times) {
-        long lagMs = log.getConfig().minCompactionLagMs();
-        return times.isConfirmed()
-                && !extent.segment().compaction().isCompacted()
-                && log.commitTimes.getMinAgeMs(extent.endOffset()) < lagMs
-                && times.getWriteTimeMs() - extent.segment().writeTimeMs() < lagMs;
+    /** Returns the offset from which no replica may compact the log yet. */
+    private long findCountedStartOffset(RetentionTimes times) {
+        LogConfig config = log.getConfig();
+        if (!config.isCompacted()) {
+            return 0;
+        }
+        return config.minCompactionLagMs() > 0
+                ? lagWindow.advanceStartOffset(times, config.minCompactionLagMs())
+                : state.tail.getEndOffset();
     }
 }
