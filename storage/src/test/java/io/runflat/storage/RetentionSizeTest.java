@@ -199,6 +199,21 @@ final class RetentionSizeTest {
         storage.scheduler.runUntil(() -> log.getStartOffset() == 1, FLUSH_WAIT_MS);
     }
 
+    /** The tail still has the original batch, which starts below the compacted range. */
+    @Test
+    void compactedRangeThatStartsInsideABatchLeavesNoStaleRange() {
+        new TestBatch(log.getEndEpoch(), 0, 10, BATCH_SIZE, 0, -1, -1).appendTo(log);
+        List<TestBatch> batches = storage.appendCommittedBatches(log, 5, BATCH_SIZE);
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+        log.advanceStartOffset(5, () -> {});
+        compactRange(5, batches, 15);
+
+        log.getRanges().setPeerPurgeOffset(15);
+
+        assertThat(log.getRanges().findStaleRange(0)).isNull();
+        assertThat(log.createSnapshot().start().offset()).isEqualTo(5);
+    }
+
     @Test
     void tinySegmentsGrowWithTheBacklog() {
         log.setConfig(new LogConfig(UNLIMITED, UNLIMITED, 1, Long.MAX_VALUE));

@@ -260,7 +260,7 @@ public final class LogState {
         removalCount++;
         startOffset = Math.max(startOffset, offset);
         firstBatchOffset = Math.max(firstBatchOffset, knownBoundary);
-        Chunk chunk = tail.findChunk(startOffset);
+        Chunk chunk = findTailChunk(startOffset);
         Extent extent = extents.findExtent(startOffset);
         if (chunk != null) {
             firstBatchOffset = chunk.getOffsetAt(chunk.findPosition(startOffset));

@@ -82,7 +82,7 @@ final class PurgeGuard {
             if (offset >= endOffset) {
                 return null;
             }
-            if (offset < extent.startOffset()) {
+            if (Math.max(offset, state.getStartOffset()) < extent.startOffset()) {
                 return new OffsetRange(offset, extent.startOffset());
             }
             if (extent.isHeld() && extent.segment().compaction().cleanOffset() < purgeOffset) {
