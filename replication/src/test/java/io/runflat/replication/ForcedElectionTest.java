@@ -119,19 +119,7 @@ class ForcedElectionTest {
     /** Broker 2 has removed the only value that survives the election. */
     @Test
     void prefixIsNotKeptIfItWasCompactedAgainstDiscardedRecords() {
-        List.of(first, second).forEach(broker -> broker.renewsLease = true);
-        cluster.topicConfig = TopicConfig.create(
-                Map.of(
-                        "cleanup.policy",
-                        "compact",
-                        "segment.bytes",
-                        "4096",
-                        "segment.ms",
-                        "500",
-                        "min.cleanable.dirty.ratio",
-                        "0"),
-                Map.of());
-        cluster.publishImage();
+        enableCompaction();
         long oldValue = TestRecordFilter.encodeRecord(1, 1);
         cluster.commitValues(oldValue);
         stopThird();
@@ -151,6 +139,63 @@ class ForcedElectionTest {
             });
             return value.getLong(0) == oldValue;
         });
+    }
+
+    /** The peers have not learned of the election, so they still serve ranges that are clean in the discarded history. */
+    @Test
+    void backfilledRangeIsCompactedAgainstRecordsAtReusedOffsets() {
+        enableCompaction();
+        cluster.waitForCatchUp(3);
+        cluster.isolate(3);
+        cluster.commitIsr(1, 2);
+        commitKeys(0, 100, 1);
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1_000, 0);
+        commitKeys(100, 600, 1);
+        cluster.scheduler.runForMs(10_000);
+        assertThat(first.getLog().getRanges().getCompactedEndOffset()).isGreaterThan(500);
+
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3), 3);
+        cluster.network.unblockAllLinks();
+        cluster.waitUntil(third.getLog().getRanges()::isComplete);
+        assertThat(third.readRange(0, 1)).containsExactly(TestRecordFilter.encodeRecord(0, 1));
+        cluster.publishImage();
+        admitSecond();
+        third.renewsLease = true;
+        commitKeys(0, 100, TestRecordFilter.TOMBSTONE);
+        cluster.scheduler.runForMs(1_000);
+        commitKeys(100, 101, 2);
+        cluster.scheduler.runForMs(10_000);
+
+        List<Boolean> gapFlags = new ArrayList<>();
+        cluster.waitUntil(() -> {
+            third.getPartition()
+                    .read(0, 1, true, (source, index, _, _) -> gapFlags.add(RecordBatches.isGap(source, index)));
+            return !gapFlags.isEmpty();
+        });
+        assertThat(gapFlags).containsExactly(true);
+    }
+
+    private void enableCompaction() {
+        List.of(first, second).forEach(broker -> broker.renewsLease = true);
+        cluster.topicConfig = TopicConfig.create(
+                Map.of(
+                        "cleanup.policy",
+                        "compact",
+                        "segment.bytes",
+                        "4096",
+                        "segment.ms",
+                        "500",
+                        "min.cleanable.dirty.ratio",
+                        "0"),
+                Map.of());
+        cluster.publishImage();
+    }
+
+    private void commitKeys(int startKey, int endKey, int value) {
+        for (int key = startKey; key < endKey; key++) {
+            cluster.commitValues(TestRecordFilter.encodeRecord(key, value));
+        }
     }
 
     private void commitWithoutThird(long sharedCount, long totalCount) {

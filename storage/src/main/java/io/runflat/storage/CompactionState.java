@@ -39,6 +39,10 @@ public record CompactionState(long cleanOffset, long purgeOffset, long tombstone
         return Math.max(cleanOffset, startOffset);
     }
 
+    public CompactionState limitCleanOffset(long maxOffset) {
+        return cleanOffset <= maxOffset ? this : new CompactionState(maxOffset, purgeOffset, tombstoneTimeMs);
+    }
+
     /** Returns the purge offset of the part between the offsets, or 0 if it lacks no tombstone. */
     public long getPurgeOffset(long startOffset, long endOffset) {
         return purgeOffset > startOffset ? Math.min(purgeOffset, endOffset) : 0;

@@ -1,6 +1,7 @@
 package io.runflat.replication.repair;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.RangeRequest;
@@ -200,7 +201,9 @@ final class RangeFetch {
             nextOffset = startOffset;
         }
         switch (response.data()) {
-            case RangeData.Records records when matchesLog(records, response.leaderEpoch()) -> writeRecords(records);
+            case RangeData.Records records
+            when matchesLog(records, response.leaderEpoch()) ->
+                writeRecords(records, findMaxCleanOffset(peerId, response.leaderEpoch()));
             // Batches of another epoch are an uncommitted suffix.
             case RangeData.Records _ -> skipLackingPeer(peerId, Long.MAX_VALUE);
             case RangeData.Missing missing -> skipLackingPeer(peerId, missing.endOffset());
@@ -219,9 +222,22 @@ final class RangeFetch {
         missingEndOffset = Math.min(missingEndOffset, peerMissingEndOffset);
     }
 
-    private void writeRecords(RangeData.Records records) {
+    /**
+     * A forced election reuses offsets, so the clean offset of a peer that may have missed it can refer to discarded records.
+     * Only the requested offsets from before the election are common to both logs.
+     */
+    private long findMaxCleanOffset(int peerId, int leaderEpoch) {
+        int electionEpoch = replica.getInfo().forcedElectionEpoch();
+        if (leaderEpoch >= electionEpoch || peers.hasSameHistory(peerId)) {
+            return Long.MAX_VALUE;
+        }
+        LogPosition electionStart = log.getEpochHistory().findEpochEnd(electionEpoch - 1);
+        return electionStart == null ? missingEndOffset : Math.min(missingEndOffset, electionStart.offset());
+    }
+
+    private void writeRecords(RangeData.Records records, long maxCleanOffset) {
         long firstOffset = records.range().startOffset();
-        CompactionState compaction = records.times().compaction();
+        CompactionState compaction = records.times().compaction().limitCleanOffset(maxCleanOffset);
         if (times != null && !times.compaction().equals(compaction)) {
             // A file has one compaction state, so the next fetch continues here.
             endOffset = nextOffset;
@@ -248,7 +264,7 @@ final class RangeFetch {
             return;
         }
         times = times == null
-                ? records.times()
+                ? new WriteTimes(records.times().writeTimeMs(), compaction)
                 : times.raiseWriteTime(records.times().writeTimeMs());
         endOffset = Math.min(endOffset, records.heldEndOffset());
         nextOffset = Math.min(endOffset, records.range().endOffset());

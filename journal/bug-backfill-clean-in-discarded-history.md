@@ -1,0 +1,13 @@
+# After a forced election, deleted values outlived their tombstones
+
+**Found by** a tester (a model). An incomplete replica won a forced election and backfilled from a returned peer. All 1,000 keys that were deleted afterwards returned once
+their tombstones were purged.
+
+**Cause.** The copy kept the peer's clean offset, which referred to the discarded history. No pass applied the new records below that offset to the range.
+
+**Fix.** `RangeFetch` lowers the clean offset of a copy from a peer that may have missed the election: to the end of the requested offsets, and at most to the election's offset.
+Refusing such copies was rejected, because the peer is about to quarantine the range, so all of it would be lost.
+
+**Cost.** Such a copy is compacted again. It is refused if a later range of the log has purged tombstones.
+
+**Test.** `ForcedElectionTest.backfilledRangeIsCompactedAgainstRecordsAtReusedOffsets` fails without the fix. The tester's script passes.
