@@ -197,8 +197,7 @@ final class ActiveController {
         responses.advanceTime(elapsedMs);
     }
 
-    /** {@code knownVersion} is the metadata version that the sender had when it sent {@code body}. */
-    void handleRequest(ControllerRequest<?> body, long knownVersion, Responder responder) {
+    void handleRequest(ControllerRequest<?> body, RequestStamp stamp, Responder responder) {
         ControllerError error = responses.isFull()
                 ? ControllerError.THROTTLING_QUOTA_EXCEEDED
                 : EpochChecks.checkSenderIsNotAhead(state, body);
@@ -217,32 +216,28 @@ final class ActiveController {
                         () -> brokers.hasStartingBroker()
                                 || request.topics().stream()
                                         .anyMatch(topic -> tombstones.isReleaseExpected(topic.name())),
-                        () -> serveGrowthRequest(request, knownVersion, topics::createTopics, responder),
+                        () -> serveGrowthRequest(request, stamp, topics::createTopics, responder),
                         responder);
             case CreatePartitionsRequest request ->
                 deferredRequests.runOrDefer(
                         brokers::hasStartingBroker,
-                        () -> serveGrowthRequest(request, knownVersion, topics::createPartitions, responder),
+                        () -> serveGrowthRequest(request, stamp, topics::createPartitions, responder),
                         responder);
-            case DeleteTopicsRequest request ->
-                serveAwaitedRequest(request, knownVersion, this::deleteTopics, responder);
+            case DeleteTopicsRequest request -> serveAwaitedRequest(request, stamp, this::deleteTopics, responder);
             case AlterTopicConfigsRequest request ->
-                serveGrowthRequest(request, knownVersion, topicConfigs::alterConfigs, responder);
+                serveGrowthRequest(request, stamp, topicConfigs::alterConfigs, responder);
             case AlterBrokerConfigsRequest request ->
-                serveAdminRequest(request, knownVersion, brokerConfigs::alterConfigs, responder);
+                serveAdminRequest(request, stamp, brokerConfigs::alterConfigs, responder);
             case UnregisterBrokerRequest request ->
-                serveAdminRequest(request, knownVersion, registrations::unregisterBroker, responder);
-            case CreateAclsRequest request ->
-                serveGrowthRequest(request, knownVersion, security::createAcls, responder);
-            case DeleteAclsRequest request -> serveAdminRequest(request, knownVersion, security::deleteAcls, responder);
+                serveAdminRequest(request, stamp, registrations::unregisterBroker, responder);
+            case CreateAclsRequest request -> serveGrowthRequest(request, stamp, security::createAcls, responder);
+            case DeleteAclsRequest request -> serveAdminRequest(request, stamp, security::deleteAcls, responder);
             case AlterCredentialsRequest request ->
-                serveGrowthRequest(request, knownVersion, security::alterCredentials, responder);
-            case AlterQuotasRequest request ->
-                serveGrowthRequest(request, knownVersion, security::alterQuotas, responder);
+                serveGrowthRequest(request, stamp, security::alterCredentials, responder);
+            case AlterQuotasRequest request -> serveGrowthRequest(request, stamp, security::alterQuotas, responder);
             case AlterReassignmentsRequest request ->
-                serveGrowthRequest(request, knownVersion, reassignments::alterReassignments, responder);
-            case ElectLeadersRequest request ->
-                serveAwaitedRequest(request, knownVersion, this::electLeaders, responder);
+                serveGrowthRequest(request, stamp, reassignments::alterReassignments, responder);
+            case ElectLeadersRequest request -> serveAwaitedRequest(request, stamp, this::electLeaders, responder);
         }
         if (writer.isBatchLarge()) {
             writer.flushBatch();
@@ -257,10 +252,10 @@ final class ActiveController {
     }
 
     private <R, Q extends ControllerRequest<R>> void serveAdminRequest(
-            Q request, long knownVersion, Function<Q, R> handler, Responder responder) {
+            Q request, RequestStamp stamp, Function<Q, R> handler, Responder responder) {
         serveAwaitedRequest(
                 request,
-                knownVersion,
+                stamp,
                 _ -> {
                     R response = handler.apply(request);
                     return () -> response;
@@ -270,13 +265,13 @@ final class ActiveController {
 
     /**
      * A request whose sender knew neither a later change of its resources nor a later fencing may be one that its client has
-     * abandoned. A sender whose client still waits sends it again. The response waits for the brokers, because the client's
-     * next request may go to any of them.
+     * abandoned. A sender whose client still waits sends it again. A client can also time out and stay connected, so a request
+     * that a newer one has overtaken fails. The response waits for the brokers, because the client's next request may go to any of them.
      *
      * @param handler applies the request. The supplier that it returns gives null until the result is known
      */
     private <R, Q extends ControllerRequest<R>> void serveAwaitedRequest(
-            Q request, long knownVersion, Function<Q, Supplier<@Nullable R>> handler, Responder responder) {
+            Q request, RequestStamp stamp, Function<Q, Supplier<@Nullable R>> handler, Responder responder) {
         adminQueue.submitRequest(
                 () -> {
                     if (responses.isFullForAdminRequests()) {
@@ -284,6 +279,11 @@ final class ActiveController {
                         return;
                     }
                     ResourceVersions.Access access = resourceVersions.createAccess(request);
+                    if (stamp.hasAge() && access.hasNewerChange(stamp.startTimeMs())) {
+                        responder.sendFailure(ControllerError.SUPERSEDED);
+                        return;
+                    }
+                    long knownVersion = stamp.knownVersion();
                     if (knownVersion < access.getRequiredVersion() || knownVersion < brokers.getLastFencingVersion()) {
                         responder.sendFailure(ControllerError.NOT_CONTROLLER);
                         return;
@@ -291,7 +291,7 @@ final class ActiveController {
                     long recordCount = writer.getRecordCount();
                     Supplier<@Nullable R> result = handler.apply(request);
                     if (writer.getWrittenVersion() > writer.getAppendedVersion()) {
-                        access.recordChanges(writer.getWrittenVersion());
+                        access.recordChanges(writer.getWrittenVersion(), stamp.startTimeMs());
                     }
                     responses.sendAfterBrokersApply(
                             responder,
@@ -312,12 +312,9 @@ final class ActiveController {
 
     /** For an admin request that can add metadata or replicas. */
     private <R, Q extends ControllerRequest<R>> void serveGrowthRequest(
-            Q request, long knownVersion, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
+            Q request, RequestStamp stamp, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
         serveAdminRequest(
-                request,
-                knownVersion,
-                _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())),
-                responder);
+                request, stamp, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
     }
 
     /** A raised retention default is in the registration's entry, so the broker never deletes by the previous one. */

@@ -204,7 +204,10 @@ public final class Controller {
                 || request.knownVersion() > active.getAppendedVersion()) {
             responder.sendFailure(ControllerError.NOT_CONTROLLER);
         } else {
-            active.handleRequest(request.body(), request.knownVersion(), responder);
+            active.handleRequest(
+                    request.body(),
+                    RequestStamp.createStamp(request, loop.getClock().getMonotonicMs()),
+                    responder);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.runflat.controller;
 
+import io.runflat.common.LatestTimes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
@@ -30,14 +31,21 @@ import java.util.function.Consumer;
 /**
  * The metadata version at which an admin request last changed each resource. Resources share the slots of a fixed table,
  * and all start at the first version of the term. Either makes a version too high, which costs only a resend.
+ * It also has the start time of the newest request that changed each resource in this term. A time that is too late fails a request,
+ * so those do not share the slots.
  */
 final class ResourceVersions {
     private static final int SLOT_COUNT = 1 << 16;
+
+    /** Requests that start within this time are concurrent and may apply in either order. Must be below the clients' timeouts. */
+    private static final long MAX_REORDERING_MS = 1_000;
+
     private static final String ACL_CREATIONS = "acl-creations";
     private static final String ACL_DELETIONS = "acl-deletions";
 
     private final MetadataState state;
     private final long[] versions = new long[SLOT_COUNT];
+    private final LatestTimes startTimes = new LatestTimes(SLOT_COUNT);
 
     ResourceVersions(MetadataState state, long initialVersion) {
         this.state = state;
@@ -109,20 +117,30 @@ final class ResourceVersions {
 
     /** The resources that one request depends on and changes. */
     final class Access {
-        private final List<Integer> changedSlots = new ArrayList<>();
+        private final List<String> changedKeys = new ArrayList<>();
         private long requiredVersion;
+        private long latestStartTimeMs = Long.MIN_VALUE;
 
         /** Returns the version that the sender must have known, so that the request overwrites no later decision. */
         long getRequiredVersion() {
             return requiredVersion;
         }
 
-        void recordChanges(long version) {
-            changedSlots.forEach(slot -> versions[slot] = version);
+        /** Returns whether a conflicting change may have been requested after the client of this request had timed out. */
+        boolean hasNewerChange(long startTimeMs) {
+            return latestStartTimeMs > startTimeMs + MAX_REORDERING_MS;
+        }
+
+        void recordChanges(long version, long startTimeMs) {
+            for (String key : changedKeys) {
+                versions[getSlot(key)] = version;
+                startTimes.recordTime(key, startTimeMs);
+            }
         }
 
         private void addDependency(String key) {
             requiredVersion = Math.max(requiredVersion, versions[getSlot(key)]);
+            latestStartTimeMs = Math.max(latestStartTimeMs, startTimes.getLatestTimeMs(key));
         }
 
         private void addChange(String key) {
@@ -131,7 +149,7 @@ final class ResourceVersions {
 
         private void addCommutingChange(String key, String conflictingKey) {
             addDependency(conflictingKey);
-            changedSlots.add(getSlot(key));
+            changedKeys.add(key);
         }
     }
 }

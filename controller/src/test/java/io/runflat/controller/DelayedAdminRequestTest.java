@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -205,6 +206,68 @@ class DelayedAdminRequestTest {
                 .toList();
 
         responses.forEach(this::assertSucceeds);
+    }
+
+    /** The first client has timed out and stays connected. Either request can reach the resumed controller first. */
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1", "1, 3", "3, 1", "2, 3", "3, 2"})
+    void newerOfTwoRequestsThatWaitedForAPausedControllerStaysInEffect(int olderBrokerId, int newerBrokerId) {
+        var controller = cluster.controllerProcesses.get(TestCluster.FIRST_CONTROLLER);
+        controller.pause();
+        cluster.scheduler.runForMs(3_000);
+        var older = forwardThroughBroker(olderBrokerId, createAlteration(1_000));
+        cluster.scheduler.runForMs(4_000);
+        var newer = forwardThroughBroker(newerBrokerId, createAlteration(2_000));
+        cluster.scheduler.runForMs(500);
+        controller.resume();
+
+        assertSucceeds(newer);
+        assertThat(getError(older)).isIn(ControllerError.NONE, ControllerError.NOT_CONTROLLER);
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    /** The request waited behind an earlier one of its connection, in the broker's queue or in the unread socket. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesRequestOfAConnectedClientThatANewerRequestHasOvertaken(boolean waitsInSocket) {
+        long arrivalNanos = broker.process.getMonotonicNanos();
+        cluster.scheduler.runForMs(1_500);
+        setRetention(2_000);
+        long readNanos = waitsInSocket ? broker.process.getMonotonicNanos() : arrivalNanos;
+
+        assertRefused(forwardRequest(
+                createAlteration(1_000), new RequestOrigin(readNanos, readNanos - arrivalNanos, 0, 0, () -> true)));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "timed-out-alteration-waits-in-broker", withExceptions = AssertionError.class)
+    void refusesRequestOfAConnectedClientWithATimeoutBelowASecond() {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(700);
+        setRetention(2_000);
+
+        assertRefused(forwardRequest(createAlteration(1_000), origin));
+    }
+
+    @Test
+    void acceptsOldRequestAfterAnElectionAndANewerChangeOfAnotherResource() {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(2_000);
+        cluster.electController(TestCluster.FIRST_CONTROLLER + 1);
+        cluster.scheduler.runForMs(2_000);
+        assertSucceeds(cluster.sendAsync(createReassignment(4, 3, 2)));
+
+        assertSucceeds(forwardRequest(createAlteration(1_000), origin));
+        assertThat(getRetentionMs()).isEqualTo(1_000);
+    }
+
+    private <R> CompletableFuture<R> forwardThroughBroker(int brokerId, ControllerRequest<R> request) {
+        TestBroker sender = cluster.getBroker(brokerId);
+        RequestOrigin origin = new RequestOrigin(sender.process.getMonotonicNanos(), 0, 0, 0, () -> true);
+        CompletableFuture<R> response = new CompletableFuture<>();
+        sender.lifecycle.getChannel().forward(request, origin, 20_000, callbackLoop, response::complete);
+        return response;
     }
 
     private RequestOrigin createOrigin() {

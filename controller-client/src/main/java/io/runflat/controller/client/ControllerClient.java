@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -184,7 +185,11 @@ public final class ControllerClient implements ControllerChannel {
         } else if (selection != null && link != null && link.isWritable()) {
             call.inFlight = true;
             sendMessage(new ClientMessage.Request(
-                    call.correlationId, selection.formationId(), getSenderVersion(origin), call.request));
+                    call.correlationId,
+                    selection.formationId(),
+                    getSenderVersion(origin),
+                    call.request,
+                    getAgeMs(origin)));
         }
     }
 
@@ -193,6 +198,14 @@ public final class ControllerClient implements ControllerChannel {
         return origin != null && loop.getClock().getMonotonicNanos() - origin.getCloseDeadlineNanos() < 0
                 ? origin.silenceStartVersion()
                 : member.getKnownVersion();
+    }
+
+    private @Nullable Integer getAgeMs(@Nullable RequestOrigin origin) {
+        if (origin == null) {
+            return null;
+        }
+        long ageNanos = loop.getClock().getMonotonicNanos() - origin.readTimeNanos() + origin.readDelayNanos();
+        return Math.clamp(TimeUnit.NANOSECONDS.toMillis(ageNanos), 0, Integer.MAX_VALUE);
     }
 
     private void sendMessage(ClientMessage message) {
@@ -205,7 +218,7 @@ public final class ControllerClient implements ControllerChannel {
         if (error == ControllerError.NOT_CONTROLLER) {
             call.inFlight = false;
         } else {
-            call.failCall(error);
+            call.failCall(error == ControllerError.SUPERSEDED ? ControllerError.NOT_CONTROLLER : error);
         }
     }
 

@@ -40,5 +40,7 @@ public enum ControllerError {
     /** The request is valid, and may succeed once a broker has returned. Nothing changed. */
     BROKER_NOT_AVAILABLE,
     /** A directory of the registering broker belongs to another registered broker. */
-    DIRECTORY_OF_OTHER_BROKER
+    DIRECTORY_OF_OTHER_BROKER,
+    /** A newer request has changed one of the resources. Nothing changed. Only for a request that states its age. */
+    SUPERSEDED
 }

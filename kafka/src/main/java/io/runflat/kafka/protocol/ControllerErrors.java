@@ -10,6 +10,7 @@ public final class ControllerErrors {
     public static Errors convertError(ControllerError error) {
         return switch (error) {
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
+            case SUPERSEDED -> Errors.NOT_CONTROLLER;
             case STALE_LEADER_EPOCH -> Errors.FENCED_LEADER_EPOCH;
             case STALE_PARTITION_EPOCH -> Errors.INVALID_UPDATE_VERSION;
             case DIRECTORY_ROLLED_BACK, DIRECTORY_OF_OTHER_BROKER -> Errors.UNKNOWN_SERVER_ERROR;
