@@ -155,6 +155,7 @@ class FrameworksIT {
             List<String> largeValues = List.of("v".repeat(1 << 20));
             source.createTopic(new NewTopic("large", 1, (short) 3).configs(Map.of("max.message.bytes", "4000000")));
             source.produceValues("large", largeValues, Map.of("max.request.size", 4_000_000));
+            List<String> compressedValues = createCompressedTopic(source);
 
             try (ExternalCommand mirrorMaker = startJava(MirrorMaker.class, writeMirrorMakerSettings(kafka))) {
                 waitForValue(mirrorMaker, (long) RECORD_COUNT, () -> sumCommittedOffsets("billing"));
@@ -162,6 +163,10 @@ class FrameworksIT {
                 waitForValue(mirrorMaker, List.of("key", "last"), () -> readValues(clients, "compacted"));
                 waitForValue(
                         mirrorMaker, true, () -> readValues(clients, "large").equals(largeValues));
+                waitForValue(
+                        mirrorMaker,
+                        true,
+                        () -> readValues(clients, "compressed").contains(compressedValues.getLast()));
                 resetOffsetsAsDocumented(List.of("orders", "expired", "compacted"));
                 waitForValue(
                         mirrorMaker,
@@ -170,11 +175,26 @@ class FrameworksIT {
             }
             assertThat(clients.consumeValues("compacted", "billing", 2)).containsExactly("key", "last");
             assertThat(readValues(clients, "orders")).isEqualTo(values.subList(RECORD_COUNT, 2 * RECORD_COUNT));
-            assertThat(describeCleanupPolicy("prices")).isEqualTo("compact");
+            assertThat(describeSetting("prices", "cleanup.policy")).isEqualTo("compact");
+            assertThat(describeSetting("compressed", "retention.bytes")).isEqualTo("-1");
+            assertThat(readValues(clients, "compressed").equals(compressedValues))
+                    .as("Runflat holds every record of the compressed topic")
+                    .isTrue();
             List<String> newValues = values.subList(2 * RECORD_COUNT, values.size());
             clients.produceValues("orders", newValues, Map.of());
             assertThat(clients.consumeValues("orders", "billing", RECORD_COUNT)).isEqualTo(newValues);
         }
+    }
+
+    /** Returns the values, which fit {@code retention.bytes} only while they are compressed. */
+    private static List<String> createCompressedTopic(JavaClients source) throws Exception {
+        List<String> values = JavaClients.createValues(RECORD_COUNT).stream()
+                .map(value -> value + "v".repeat(10_000))
+                .toList();
+        source.createTopic(new NewTopic("compressed", 1, (short) 3)
+                .configs(Map.of("retention.bytes", "1048576", "segment.bytes", "1048576")));
+        source.produceValues("compressed", values, Map.of("compression.type", "gzip"));
+        return values;
     }
 
     /** Creates two partitions in which no record remains at or below the group's offset. */
@@ -224,14 +244,14 @@ class FrameworksIT {
                         .replace("runflat:9092", cluster.getBootstrapServers()));
     }
 
-    private static String describeCleanupPolicy(String topic) throws Exception {
+    private static String describeSetting(String topic, String name) throws Exception {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         try (Admin admin = clients.createAdmin()) {
             return admin.describeConfigs(List.of(resource))
                     .all()
                     .get()
                     .get(resource)
-                    .get("cleanup.policy")
+                    .get(name)
                     .value();
         }
     }
