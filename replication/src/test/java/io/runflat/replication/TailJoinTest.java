@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.ClusterVersion;
@@ -192,6 +193,20 @@ class TailJoinTest {
 
         assertThat(fourth.readRange(20, RECORD_COUNT)).isEqualTo(VALUES.subList(20, RECORD_COUNT));
         assertThat(listAbsentRanges(fourth)).containsExactly(new OffsetRange(0, 20));
+    }
+
+    /** The probe is exported as {@code runflat_repaired_ranges_total}. */
+    @Test
+    void fetchOfAnAbsentRangeIsNotCountedAsARepair() {
+        Long repairCount = CodeProbes.getCounts().get("replication.range_repaired");
+        admitSubstitute();
+
+        assertThat(fourth.readRange(20, RECORD_COUNT)).isEqualTo(VALUES.subList(20, RECORD_COUNT));
+        assignSubstitute(Role.PERMANENT);
+        cluster.waitUntil(() -> fourth.getLog().getRanges().isComplete());
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(CodeProbes.getCounts().get("replication.range_repaired")).isEqualTo(repairCount);
     }
 
     @Test

@@ -102,7 +102,7 @@ final class FetchSweep {
     private void completeFetch(RangeFetchScheduler.StepQueue queue, RangeFetch.Result result) {
         fetch = null;
         if (result.copiedBytes() > 0) {
-            CodeProbes.recordHit("replication.range_repaired");
+            CodeProbes.recordHit("replication.range_fetched");
             sweepBytes += result.copiedBytes();
             backoffMs = MIN_BACKOFF_MS;
         }

@@ -1,5 +1,6 @@
 package io.runflat.replication.repair;
 
+import io.runflat.common.CodeProbes;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
@@ -17,6 +18,9 @@ final class RepairPlan implements FetchPlan {
     private final PartitionLog log;
     private long nextOffset;
     private int adjacentRepairCount;
+
+    /** A stale range is intact, so its replacement is not counted as a repair. */
+    private boolean isTargetStale;
 
     RepairPlan(PartitionLog log) {
         this.log = log;
@@ -42,6 +46,8 @@ final class RepairPlan implements FetchPlan {
         if (damaged.startOffset() > nextOffset) {
             adjacentRepairCount = 0;
         }
+        isTargetStale = !damaged.equals(log.getDamage().findCorruptRange(nextOffset))
+                && !damaged.equals(log.getDamage().findLostRange(nextOffset));
         long startOffset = Math.max(nextOffset, damaged.startOffset());
         long endOffset =
                 adjacentRepairCount < MAX_ADJACENT_REPAIRS ? damaged.endOffset() : findHeldEnd(damaged.endOffset());
@@ -50,6 +56,9 @@ final class RepairPlan implements FetchPlan {
 
     @Override
     public void recordResult(RangeFetch.Result result) {
+        if (result.copiedBytes() > 0 && !isTargetStale) {
+            CodeProbes.recordHit("replication.range_repaired");
+        }
         nextOffset = result.range().endOffset();
         adjacentRepairCount = result.copiedBytes() > 0 ? adjacentRepairCount + 1 : 0;
     }
