@@ -284,6 +284,10 @@ final class RangeFetch {
         hasRejectedData = false;
         remainingPeers.poll();
         nextOffset = current.getEndOffset();
+        if (nextOffset == writerStartOffset) {
+            // The file is empty, so it can take the next peer's compaction state.
+            times = null;
+        }
     }
 
     private void completeFetch() {
