@@ -10,6 +10,7 @@ import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.LogStore;
+import io.runflat.storage.PartitionLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Brokers after an accepted loss of metadata. */
 class RetainedLogTest {
@@ -120,6 +122,66 @@ class RetainedLogTest {
         stopRetaining();
         cluster.scheduler.runForMs(1_000);
         assertThat(otherStore.findLog(TestCluster.PARTITION_ID)).isNull();
+    }
+
+    /** The lost entries moved the replica to another directory while the recorded one was absent. */
+    @Test
+    void logSearchUsesTheHighestCopyOfABroker() {
+        TestBroker third = cluster.getBroker(3);
+        cluster.commitValues(1, 2, 3);
+        cluster.waitUntil(() -> third.getLog().getDurableOffset() == 3);
+        third.crash();
+        third.hasSecondDirectory = true;
+        third.start();
+        PartitionLog newerLog = third.secondDirectory.getLogStore(0).createLog(TestCluster.PARTITION_ID);
+        newerLog.appendMarker(1);
+        LogPosition newerPosition = newerLog.getEndPosition();
+        assertThat(newerPosition).isGreaterThan(third.getLog().getEndPosition());
+
+        startLogSearch();
+
+        ReportPositionsRequest.Answer answer = findLastReport(3).answers().getFirst();
+        assertThat(answer.position()).isEqualTo(newerPosition);
+        assertThat(answer.directoryId()).isEqualTo(third.secondDirectory.getId());
+
+        cluster.electLeader(3, List.of(3));
+        cluster.waitUntil(() -> newerLog.getEndEpoch() == cluster.leaderEpoch);
+    }
+
+    /** Controllers that continued from an old disk gave leader epoch 1 to another broker than the lost entries did. */
+    @Test
+    @ExpectedToFail(value = "reused-leader-epoch-diverges", withExceptions = AssertionError.class)
+    void replicasAgreeAfterTwoHistoriesUsedOneLeaderEpoch() {
+        TestBroker third = cluster.getBroker(3);
+        cluster.replicas = List.of(1, 2, 3, 4);
+        cluster.commitIsr(1, 2, 3, 4);
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        cluster.electLeader(1, List.of(1, 2), 1, 2);
+        cluster.commitValues(10, 11, 12);
+        cluster.leaderEpoch--;
+        cluster.electLeader(3, List.of(3, 4), 3, 4);
+        cluster.commitValues(20, 21);
+        cluster.scheduler.runForMs(1_000);
+        cluster.replicas.stream().map(cluster::getBroker).forEach(broker -> {
+            broker.crash();
+            broker.start();
+        });
+
+        startLogSearch();
+        cluster.electLeader(1, List.of(1));
+        cluster.waitUntil(() -> third.getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.commitIsr(1, 3);
+        cluster.waitForCatchUp(3);
+
+        assertThat(third.readCommitted()).isEqualTo(leader.readCommitted());
+    }
+
+    private void startLogSearch() {
+        cluster.leaderEpoch += 100;
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 2;
+        cluster.electLeader(PartitionInfo.NO_BROKER, List.of());
+        cluster.scheduler.runForMs(1_000);
     }
 
     private void configureTopic(Map<String, String> settings) {

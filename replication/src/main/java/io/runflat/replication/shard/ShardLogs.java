@@ -45,7 +45,7 @@ final class ShardLogs {
     @Nullable
     ReplicaState openLog(TopicInfo topic, PartitionId partitionId) {
         DirectoryId recordedId = topic.partitions().get(partitionId.index()).getDirectoryId(shard.getBrokerId());
-        DataDirectory directory = findDirectoryWithLog(partitionId, recordedId)
+        DataDirectory directory = findDirectoryWithLog(topic, partitionId)
                 .or(() -> directories.stream()
                         .filter(candidate -> candidate.getId().equals(recordedId))
                         .findFirst())
@@ -69,8 +69,7 @@ final class ShardLogs {
     /** Returns the log that {@link #openLog} would open, or null if it would create one. */
     @Nullable
     ReplicaState findLog(TopicInfo topic, PartitionId partitionId) {
-        DirectoryId recordedId = topic.partitions().get(partitionId.index()).getDirectoryId(shard.getBrokerId());
-        return findDirectoryWithLog(partitionId, recordedId)
+        return findDirectoryWithLog(topic, partitionId)
                 .map(directory -> {
                     LogStore store = directory.getLogStore(shardIndex);
                     return new ReplicaState(
@@ -175,16 +174,23 @@ final class ShardLogs {
 
     /**
      * Another directory can have a copy, if one was temporarily absent or a deletion was not durable. Only the recorded
-     * directory counts in a recovery election, so its copy wins, and otherwise the one with the highest position.
+     * directory counts in a recovery election, so its copy wins, and otherwise the one with the highest position. In a log
+     * search, the recorded directory may be outdated, so it only breaks a tie.
      */
-    private Optional<DataDirectory> findDirectoryWithLog(PartitionId partitionId, DirectoryId recordedId) {
+    private Optional<DataDirectory> findDirectoryWithLog(TopicInfo topic, PartitionId partitionId) {
+        PartitionInfo info = topic.partitions().get(partitionId.index());
+        DirectoryId recordedId = info.getDirectoryId(shard.getBrokerId());
+        Comparator<DataDirectory> byRecordedId =
+                Comparator.comparing(directory -> directory.getId().equals(recordedId));
+        Comparator<DataDirectory> byPosition = Comparator.comparing(directory -> Objects.requireNonNull(
+                        directory.getLogStore(shardIndex).findLog(partitionId))
+                .getEndPosition());
         return directories.stream()
                 .filter(directory -> directory.getLogStore(shardIndex).findLog(partitionId) != null)
-                .max(Comparator.comparing(
-                                (DataDirectory directory) -> directory.getId().equals(recordedId))
-                        .thenComparing(directory -> Objects.requireNonNull(
-                                        directory.getLogStore(shardIndex).findLog(partitionId))
-                                .getEndPosition()));
+                .max(
+                        info.isSearchingLogs()
+                                ? byPosition.thenComparing(byRecordedId)
+                                : byRecordedId.thenComparing(byPosition));
     }
 
     /** Selects the healthiest directory, as the controller assumes, and then the one with the fewest logs, so a replaced disk gets about as many as it had. */
