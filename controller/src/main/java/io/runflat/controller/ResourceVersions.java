@@ -3,6 +3,7 @@ package io.runflat.controller;
 import io.runflat.common.LatestTimes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterCredentialsRequest;
@@ -36,10 +37,6 @@ import java.util.function.Consumer;
  */
 final class ResourceVersions {
     private static final int SLOT_COUNT = 1 << 16;
-
-    /** Requests that start within this time are concurrent and may apply in either order. Must be below the clients' timeouts. */
-    private static final long MAX_REORDERING_MS = 1_000;
-
     private static final String ACL_CREATIONS = "acl-creations";
     private static final String ACL_DELETIONS = "acl-deletions";
 
@@ -128,7 +125,7 @@ final class ResourceVersions {
 
         /** Returns whether a conflicting change may have been requested after the client of this request had timed out. */
         boolean hasNewerChange(long startTimeMs) {
-            return latestStartTimeMs > startTimeMs + MAX_REORDERING_MS;
+            return latestStartTimeMs > startTimeMs + RequestOrigin.MAX_REORDERING_MS;
         }
 
         void recordChanges(long version, long startTimeMs) {

@@ -3,7 +3,6 @@ package io.runflat.groups;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.EventLoop;
-import io.runflat.common.PartitionId;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.GroupLogReplayer.Progress;
 import io.runflat.groups.log.LogEntry.StoredOffset;
@@ -11,14 +10,11 @@ import io.runflat.groups.log.LogTrimmer;
 import io.runflat.groups.log.LogWriter;
 import io.runflat.groups.log.ReadQueue;
 import io.runflat.groups.log.StoredGroup;
-import io.runflat.groups.model.CommitOrigin;
-import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupMemory;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.GroupPosition;
-import io.runflat.groups.model.ItemErrors;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
@@ -63,6 +59,7 @@ final class GroupCoordinator {
     private final GroupMemory.Reservation storeMemory;
     private @Nullable Leadership leadership;
     private boolean wasLeader;
+    private boolean hasResigned;
     private boolean refreshScheduled;
     private int lossReportedEpoch = -1;
     private int replayedForcedElectionEpoch = -1;
@@ -119,20 +116,19 @@ final class GroupCoordinator {
                 error -> callback.accept(createFailure.apply(error)));
     }
 
-    void commitOffsets(CommitRequest request, CommitOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
-        Runnable onAdmitted = () -> answerRequest(
-                loop.getClock().getMonotonicNanos(),
-                (leader, answer) -> leader.offsets().commitOffsets(request, answer),
-                ItemErrors::createUniform,
-                (ItemErrors<PartitionId> errors) -> {
-                    lateCommits.completeCommit(request, origin);
-                    callback.accept(errors);
+    /** Like {@link #answerRequest}, once {@link LateCommitFilter} has admitted {@code write}. */
+    <T> void answerWrite(
+            LateCommitFilter.Write write,
+            BiConsumer<Leadership, Consumer<T>> request,
+            Function<GroupError, T> createFailure,
+            Consumer<T> callback) {
+        Runnable onAdmitted =
+                () -> answerRequest(loop.getClock().getMonotonicNanos(), request, createFailure, result -> {
+                    lateCommits.completeWrite(write);
+                    callback.accept(result);
                 });
-        lateCommits.submitCommit(new LateCommitFilter.Commit(
-                request,
-                origin,
-                onAdmitted,
-                () -> callback.accept(ItemErrors.createUniform(GroupError.COORDINATOR_NOT_AVAILABLE))));
+        lateCommits.submitWrite(
+                write, onAdmitted, () -> callback.accept(createFailure.apply(GroupError.COORDINATOR_NOT_AVAILABLE)));
     }
 
     /** Runs exactly one of the two arguments, inline. A heartbeat succeeds during loading, so that needs evidence too. */
@@ -203,7 +199,10 @@ final class GroupCoordinator {
     /** Follows the replica's role and log. Returns whether every committed entry is applied. */
     private boolean refreshState() {
         if (wasLeader && !isLeader()) {
+            hasResigned = true;
             onResigned.run();
+        } else if (hasResigned && !wasLeader && isLeader()) {
+            lateCommits.recordReelection();
         }
         wasLeader = isLeader();
         boolean eligible = wasLeader && partition.isMarkerCommitted();

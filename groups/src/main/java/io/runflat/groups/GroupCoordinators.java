@@ -4,6 +4,8 @@ import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.client.MetadataListener;
+import io.runflat.groups.LateCommitFilter.Write;
+import io.runflat.groups.LateCommitFilter.WriteKind;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CoordinatorLookup;
@@ -145,10 +147,11 @@ public final class GroupCoordinators {
 
     /** Completes once the accepted offsets are committed, which they are atomically. */
     public void commitOffsets(CommitRequest request, CommitOrigin origin, Consumer<ItemErrors<PartitionId>> callback) {
-        routeRequest(
-                request.groupId(),
-                coordinator -> coordinator.commitOffsets(request, origin, callback),
-                error -> callback.accept(ItemErrors.createUniform(error)));
+        submitWrite(
+                new Write(WriteKind.COMMIT, request.groupId(), request.offsets().keySet(), origin),
+                (leader, answer) -> leader.offsets().commitOffsets(request, answer),
+                ItemErrors::createUniform,
+                callback);
     }
 
     /** Returns only committed offsets, and reflects every write that was acknowledged before this call. */
@@ -160,9 +163,16 @@ public final class GroupCoordinators {
     }
 
     public void deleteOffsets(
-            String groupId, List<PartitionId> partitions, Consumer<ItemErrors<PartitionId>> callback) {
-        submitMemberRequest(
-                groupId,
+            String groupId,
+            List<PartitionId> partitions,
+            CommitOrigin origin,
+            Consumer<ItemErrors<PartitionId>> callback) {
+        if (groupId.isEmpty()) {
+            refuseRequest(GroupError.INVALID_GROUP_ID, error -> callback.accept(ItemErrors.createUniform(error)));
+            return;
+        }
+        submitWrite(
+                new Write(WriteKind.OFFSET_DELETION, groupId, partitions, origin),
                 (leader, answer) -> leader.offsets().deleteOffsets(groupId, partitions, answer),
                 ItemErrors::createUniform,
                 callback);
@@ -177,9 +187,9 @@ public final class GroupCoordinators {
     }
 
     /** Deletes an empty group with its offsets. */
-    public void deleteGroup(String groupId, Consumer<GroupError> callback) {
-        submitRequest(
-                groupId,
+    public void deleteGroup(String groupId, CommitOrigin origin, Consumer<GroupError> callback) {
+        submitWrite(
+                new Write(WriteKind.GROUP_DELETION, groupId, List.of(), origin),
                 (leader, answer) -> leader.groups().deleteGroup(groupId, answer),
                 Function.identity(),
                 callback);
@@ -252,6 +262,17 @@ public final class GroupCoordinators {
         routeRequest(
                 groupId,
                 coordinator -> coordinator.answerRequest(arrivalNanos, request, createFailure, callback),
+                error -> callback.accept(createFailure.apply(error)));
+    }
+
+    private <T> void submitWrite(
+            Write write,
+            BiConsumer<Leadership, Consumer<T>> request,
+            Function<GroupError, T> createFailure,
+            Consumer<T> callback) {
+        routeRequest(
+                write.groupId(),
+                coordinator -> coordinator.answerWrite(write, request, createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
     }
 

@@ -2,13 +2,15 @@ package io.runflat.groups;
 
 import io.runflat.common.ClusterClock;
 import io.runflat.common.EventLoop;
+import io.runflat.common.LatestTimes;
 import io.runflat.common.PartitionId;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.groups.log.GroupLogReplayer;
 import io.runflat.groups.log.StoredGroup;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitPeriod;
-import io.runflat.groups.model.CommitRequest;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -17,13 +19,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Keeps an offset commit that its client has abandoned from overwriting a later one. A commit has no sequence number, but it
- * was sent after its connection's previous response. If another connection has committed one of its partitions since then, it
- * is applied only if its client still waits for it. Owned by the shard's event loop.
+ * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one. Such a write has no sequence
+ * number, but it was sent during its connection's silence. If another connection has written one of its offsets since that started,
+ * it is applied only if its client still waits for it. Owned by the shard's event loop.
  */
 final class LateCommitFilter {
-    /** Exactly one of the two actions runs. {@link #completeCommit} must follow {@code onAdmitted}. */
-    record Commit(CommitRequest request, CommitOrigin origin, Runnable onAdmitted, Runnable onDropped) {}
+    private static final int MAX_DELETION_TIME_COUNT = 1_024;
+
+    enum WriteKind {
+        COMMIT,
+        OFFSET_DELETION,
+        GROUP_DELETION
+    }
+
+    /** {@code partitionIds} is empty for {@link WriteKind#GROUP_DELETION}. */
+    record Write(WriteKind kind, String groupId, Collection<PartitionId> partitionIds, CommitOrigin origin) {}
+
+    private record QueuedWrite(Write write, Runnable onAdmitted, Runnable onDropped) {}
 
     private record OffsetKey(String groupId, PartitionId partitionId) {}
 
@@ -31,11 +43,17 @@ final class LateCommitFilter {
     private final ClusterClock clock;
     private final GroupLogReplayer replayer;
 
-    /** By connection: a conflicting commit that waits for a possible close, and the commits behind it. */
-    private final IdentityHashMap<CommitPeriod, Queue<Commit>> heldCommits = new IdentityHashMap<>();
+    /** By connection: a conflicting write that waits for a possible close, and the writes behind it. */
+    private final IdentityHashMap<CommitPeriod, Queue<QueuedWrite>> heldWrites = new IdentityHashMap<>();
 
     /** The last admitted commit of each offset, until the store has it. */
     private final Map<OffsetKey, CommitOrigin> incompleteCommits = new HashMap<>();
+
+    /** By group ID: the cluster time of the last admitted deletion, which leaves no timestamp in the store. */
+    private final LatestTimes deletionTimes = new LatestTimes(MAX_DELETION_TIME_COUNT);
+
+    /** Another coordinator may have deleted any offset before this cluster time. */
+    private long reelectionTimeMs = Long.MIN_VALUE;
 
     LateCommitFilter(EventLoop loop, ClusterClock clock, GroupLogReplayer replayer) {
         this.loop = loop;
@@ -43,69 +61,114 @@ final class LateCommitFilter {
         this.replayer = replayer;
     }
 
-    void submitCommit(Commit commit) {
-        CommitPeriod connection = commit.origin().period();
-        Queue<Commit> queue = heldCommits.computeIfAbsent(connection, _ -> new ArrayDeque<>());
-        queue.add(commit);
+    /** Runs exactly one of the two actions. {@link #completeWrite} must follow {@code onAdmitted}. */
+    void submitWrite(Write write, Runnable onAdmitted, Runnable onDropped) {
+        CommitPeriod connection = write.origin().period();
+        Queue<QueuedWrite> queue = heldWrites.computeIfAbsent(connection, _ -> new ArrayDeque<>());
+        queue.add(new QueuedWrite(write, onAdmitted, onDropped));
         if (queue.size() == 1) {
             drainQueue(connection, queue);
         }
     }
 
-    void completeCommit(CommitRequest request, CommitOrigin origin) {
-        for (PartitionId partitionId : request.offsets().keySet()) {
-            incompleteCommits.remove(new OffsetKey(request.groupId(), partitionId), origin);
+    /** Call when this replica leads again after a resignation. */
+    void recordReelection() {
+        reelectionTimeMs = clock.estimateWriteTimeMs();
+    }
+
+    void completeWrite(Write write) {
+        for (PartitionId partitionId : write.partitionIds()) {
+            incompleteCommits.remove(new OffsetKey(write.groupId(), partitionId), write.origin());
         }
     }
 
-    private void drainQueue(CommitPeriod connection, Queue<Commit> queue) {
+    private void drainQueue(CommitPeriod connection, Queue<QueuedWrite> queue) {
         while (!queue.isEmpty()) {
-            Commit commit = queue.element();
-            boolean conflicting = hasConflict(commit.request(), commit.origin());
-            long delayNanos = commit.origin().request().getCloseDeadlineNanos()
-                    - loop.getClock().getMonotonicNanos();
-            if (conflicting && !commit.origin().request().isConnected().getAsBoolean()) {
-                commit.onDropped().run();
+            QueuedWrite queued = queue.element();
+            Write write = queued.write();
+            RequestOrigin request = write.origin().request();
+            boolean conflicting = hasConflict(write, getSilenceStartMs(request));
+            long delayNanos = request.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
+            // A consumer may exit without waiting for its last commit. An admin client waits for its deletion.
+            boolean needsConnection = conflicting || write.kind() != WriteKind.COMMIT;
+            if ((needsConnection && !request.isConnected().getAsBoolean()) || (conflicting && isOvertaken(write))) {
+                queued.onDropped().run();
             } else if (conflicting && delayNanos > 0) {
                 loop.scheduleNanos(delayNanos, () -> drainQueue(connection, queue));
                 return;
             } else {
-                admitCommit(commit);
+                admitWrite(write, queued.onAdmitted());
             }
             queue.remove();
         }
-        heldCommits.remove(connection);
+        heldWrites.remove(connection);
     }
 
-    private void admitCommit(Commit commit) {
-        for (PartitionId partitionId : commit.request().offsets().keySet()) {
-            incompleteCommits.put(new OffsetKey(commit.request().groupId(), partitionId), commit.origin());
-        }
+    private void admitWrite(Write write, Runnable onAdmitted) {
         long startMs = clock.estimateWriteTimeMs();
-        commit.onAdmitted().run();
-        commit.origin().period().addCommit(getSilenceStartMs(commit.origin()), startMs, clock.estimateWriteTimeMs());
+        if (write.kind() == WriteKind.COMMIT) {
+            for (PartitionId partitionId : write.partitionIds()) {
+                incompleteCommits.put(new OffsetKey(write.groupId(), partitionId), write.origin());
+            }
+        } else {
+            deletionTimes.recordTime(write.groupId(), startMs);
+        }
+        onAdmitted.run();
+        write.origin()
+                .period()
+                .addCommit(getSilenceStartMs(write.origin().request()), startMs, clock.estimateWriteTimeMs());
     }
 
-    private long getSilenceStartMs(CommitOrigin origin) {
-        long maxAgeNanos = loop.getClock().getMonotonicNanos()
-                - origin.request().readTimeNanos()
-                + origin.request().silenceNanos();
-        return clock.estimateWriteTimeMs() - TimeUnit.NANOSECONDS.toMillis(maxAgeNanos);
+    /** Returns whether {@code write} has waited in this broker during a newer one. Its client may have timed out without closing. */
+    private boolean isOvertaken(Write write) {
+        RequestOrigin request = write.origin().request();
+        long concurrencyEndMs =
+                toClusterTimeMs(request.readTimeNanos() - request.readDelayNanos()) + RequestOrigin.MAX_REORDERING_MS;
+        return clock.estimateWriteTimeMs() > concurrencyEndMs && hasConflict(write, concurrencyEndMs);
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private boolean hasConflict(CommitRequest request, CommitOrigin origin) {
-        long silenceStartMs = getSilenceStartMs(origin);
+    private long getSilenceStartMs(RequestOrigin request) {
+        return toClusterTimeMs(request.readTimeNanos() - request.silenceNanos());
+    }
+
+    private long toClusterTimeMs(long monotonicNanos) {
+        long ageNanos = loop.getClock().getMonotonicNanos() - monotonicNanos;
+        return clock.estimateWriteTimeMs() - TimeUnit.NANOSECONDS.toMillis(ageNanos);
+    }
+
+    /** Returns whether {@code write} could overwrite what another connection is writing, or has written after {@code sinceMs}. */
+    private boolean hasConflict(Write write, long sinceMs) {
+        String groupId = write.groupId();
         LongPredicate isConflictingTime =
-                timeMs -> timeMs > silenceStartMs && !origin.period().containsTime(timeMs);
-        StoredGroup stored = replayer.getStore().findGroup(request.groupId());
-        for (PartitionId partitionId : request.offsets().keySet()) {
-            CommitOrigin incomplete = incompleteCommits.get(new OffsetKey(request.groupId(), partitionId));
-            if ((incomplete != null && incomplete.period() != origin.period())
+                timeMs -> timeMs > sinceMs && !write.origin().period().containsTime(timeMs);
+        StoredGroup stored = replayer.getStore().findGroup(groupId);
+        if (write.kind() == WriteKind.GROUP_DELETION) {
+            return incompleteCommits.keySet().stream()
+                            .anyMatch(key -> key.groupId().equals(groupId) && hasForeignCommit(key, write))
+                    || (stored != null
+                            && stored.getOffsets().stream()
+                                    .anyMatch(offset -> isConflictingTime.test(offset.commitTimestampMs())));
+        }
+        if (write.kind() == WriteKind.COMMIT
+                && (isConflictingTime.test(deletionTimes.getLatestTimeMs(groupId))
+                        || (reelectionTimeMs > sinceMs
+                                && (stored == null
+                                        || !write.partitionIds().stream().allMatch(stored::hasOffset))))) {
+            return true;
+        }
+        for (PartitionId partitionId : write.partitionIds()) {
+            if (hasForeignCommit(new OffsetKey(groupId, partitionId), write)
                     || (stored != null && stored.hasCommitAt(partitionId, isConflictingTime))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether the offset has an incomplete commit from another connection than that of {@code write}. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasForeignCommit(OffsetKey key, Write write) {
+        CommitOrigin incomplete = incompleteCommits.get(key);
+        return incomplete != null && incomplete.period() != write.origin().period();
     }
 }

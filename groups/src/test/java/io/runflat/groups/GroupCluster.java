@@ -240,7 +240,7 @@ public final class GroupCluster {
     }
 
     GroupError deleteGroup() {
-        return runCall(callback -> getLeader().deleteGroup(GROUP_ID, callback));
+        return runCall(callback -> getLeader().deleteGroup(GROUP_ID, createOrigin(), callback));
     }
 
     private static GroupConfig createConfig(int memoryBytes) {

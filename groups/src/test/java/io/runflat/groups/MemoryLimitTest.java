@@ -42,7 +42,8 @@ class MemoryLimitTest {
         commitLargeOffsets(1_000, false);
         assertThat(member.joinGroup().error()).isEqualTo(GroupError.GROUP_MAX_SIZE_REACHED);
 
-        GroupError deletion = cluster.runCall(callback -> cluster.getLeader().deleteGroup("other-0", callback));
+        GroupError deletion = cluster.runCall(
+                callback -> cluster.getLeader().deleteGroup("other-0", cluster.createOrigin(), callback));
         assertThat(deletion).isEqualTo(GroupError.NONE);
         completeRebalance(member);
     }

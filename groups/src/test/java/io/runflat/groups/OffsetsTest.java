@@ -248,8 +248,8 @@ class OffsetsTest {
     }
 
     private ItemErrors<PartitionId> deleteOffsets() {
-        return cluster.runCall(
-                callback -> cluster.getLeader().deleteOffsets(GROUP_ID, List.of(ORDERS_0, AUDIT_0), callback));
+        return cluster.runCall(callback -> cluster.getLeader()
+                .deleteOffsets(GROUP_ID, List.of(ORDERS_0, AUDIT_0), cluster.createOrigin(), callback));
     }
 
     private List<GroupListing.Entry> listGroups(int brokerId) {

@@ -69,7 +69,7 @@ class SnapshotTest {
         var commit = cluster.startCommit(new PartitionId(ORDERS, LARGE_OFFSET_COUNT - 1), 2);
         PartitionId deleted = new PartitionId(ORDERS, LARGE_OFFSET_COUNT - 2);
         ItemErrors<PartitionId> deletion = cluster.runCall(callback -> {
-            cluster.getLeader().deleteOffsets(GROUP_ID, List.of(deleted), callback);
+            cluster.getLeader().deleteOffsets(GROUP_ID, List.of(deleted), cluster.createOrigin(), callback);
             log.resumeCommits();
         });
         assertThat(deletion.error()).isEqualTo(GroupError.NONE);

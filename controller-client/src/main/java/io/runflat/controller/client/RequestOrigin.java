@@ -19,6 +19,9 @@ public record RequestOrigin(
         long silenceNanos,
         long silenceStartVersion,
         BooleanSupplier isConnected) {
+    /** Requests that start within this time are concurrent and may apply in either order. Must be below the clients' timeouts. */
+    public static final long MAX_REORDERING_MS = 1_000;
+
     /** Covers a round trip and one retransmission of the close. */
     private static final long MAX_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

@@ -1,7 +1,7 @@
 package io.runflat.groups.model;
 
 /**
- * The cluster times between which one connection's latest pipelined offset commits were stamped. A stored commit in that period
+ * The cluster times between which one connection's latest pipelined offset commits and deletions were stamped. One in that period
  * counts as the connection's own. Thread-safe.
  */
 public final class CommitPeriod {

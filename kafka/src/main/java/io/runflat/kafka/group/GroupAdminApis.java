@@ -3,6 +3,7 @@ package io.runflat.kafka.group;
 import static io.runflat.kafka.group.GroupErrors.toErrorCode;
 
 import io.runflat.groups.GroupCoordinators;
+import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
@@ -162,12 +163,13 @@ final class GroupAdminApis implements ApiFamily {
     }
 
     private void deleteGroups(DeleteGroupsRequestData request, RequestContext context) {
+        CommitOrigin origin = context.getCommitOrigin();
         MultiGroupRequest.serveGroups(
                 context,
                 request.groupsNames(),
                 new MultiGroupRequest.Call<GroupError>(
                         AclOperation.DELETE,
-                        (groupId, callback) -> coordinators.deleteGroup(groupId, callback),
+                        (groupId, callback) -> coordinators.deleteGroup(groupId, origin, callback),
                         _ -> 0,
                         error -> error),
                 results -> {

@@ -132,6 +132,7 @@ final class OffsetWriteApis implements ApiFamily {
         coordinators.deleteOffsets(
                 request.groupId(),
                 partitionIds,
+                context.getCommitOrigin(),
                 errors -> context.buildResponse(
                         partitionIds.size(), () -> createDeleteResponse(request, image, permissions, errors)));
     }

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -31,6 +33,8 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -211,6 +215,86 @@ class OffsetApisTest {
         commitPartition(exitingClient, 0, 41);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(41);
+    }
+
+    /** The offset is 42 if the deletion is dropped, and -1 if its client still waits. */
+    @ParameterizedTest
+    @CsvSource({
+        "DELETE_GROUPS, 0, 42", "DELETE_GROUPS, 200, 42", "DELETE_GROUPS, 30000, -1",
+        "OFFSET_DELETE, 0, 42", "OFFSET_DELETE, 200, 42", "OFFSET_DELETE, 30000, -1"
+    })
+    void deletionBehindALaterCommitNeedsAWaitingClient(ApiKeys apiKey, long closeDelayMs, long expectedOffset) {
+        WireClient silentClient = new WireClient(cluster, 0);
+        cluster.runForMs(30_000);
+        commitOffsets(9, "", 0);
+        silentClient.closeTimeNanos = silentClient.getMonotonicNanos()
+                + Duration.ofMillis(closeDelayMs).toNanos();
+
+        sendDeletion(silentClient, apiKey);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(expectedOffset);
+    }
+
+    /** The client has timed out and stays connected. */
+    @ParameterizedTest
+    @EnumSource(names = {"DELETE_GROUPS", "OFFSET_DELETE"})
+    void dropsDeletionThatWaitedInTheBrokerDuringALaterCommit(ApiKeys apiKey) {
+        WireClient connectedClient = new WireClient(cluster, 0);
+        cluster.runForMs(5_000);
+        commitOffsets(9, "", 0);
+        connectedClient.readDelayNanos = Duration.ofSeconds(4).toNanos();
+
+        sendDeletion(connectedClient, apiKey);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELETE_GROUPS", "OFFSET_DELETE"})
+    void lateCommitDoesNotRestoreADeletedOffset(ApiKeys apiKey) {
+        commitOffsets(9, "", 0);
+        cluster.runForMs(1_000);
+        WireClient silentClient = new WireClient(cluster, 0);
+        cluster.runForMs(30_000);
+        sendDeletion(client, apiKey);
+        silentClient.closeTimeNanos =
+                silentClient.getMonotonicNanos() + Duration.ofMillis(200).toNanos();
+
+        commitPartition(silentClient, 0, 40);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
+    }
+
+    @Test
+    void lateCommitDoesNotRestoreAGroupThatAnInterimCoordinatorDeleted() {
+        commitOffsets(9, "", 0);
+        int otherBrokerId = cluster.addBroker();
+        cluster.runForMs(1_000);
+        WireClient silentClient = new WireClient(cluster, 0);
+        cluster.moveCoordinator(otherBrokerId);
+        cluster.runForMs(5_000);
+        sendDeletion(new WireClient(cluster, otherBrokerId), ApiKeys.DELETE_GROUPS);
+        cluster.moveCoordinator(0);
+        cluster.runForMs(5_000);
+        silentClient.closeTimeNanos = silentClient.getMonotonicNanos();
+
+        commitPartition(silentClient, 0, 40);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
+    }
+
+    private static void sendDeletion(WireClient sender, ApiKeys apiKey) {
+        if (apiKey == ApiKeys.DELETE_GROUPS) {
+            sender.sendRequest(
+                    new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP_ID)), 2, DeleteGroupsResponseData.class);
+            return;
+        }
+        var request = new OffsetDeleteRequestData().setGroupId(GROUP_ID);
+        request.topics()
+                .add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic()
+                        .setName("orders")
+                        .setPartitions(List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition())));
+        sender.sendRequest(request, 0, OffsetDeleteResponseData.class);
     }
 
     /** Commits offset 42, and then offsets 40 and 41 on a connection that was silent meanwhile. */

@@ -33,6 +33,7 @@ final class WireClient {
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
     long closeTimeNanos = Long.MAX_VALUE;
+    long readDelayNanos;
     ClientSoftware software = ClientSoftware.OTHER;
 
     WireClient(GroupCluster cluster, int brokerId) {
@@ -114,7 +115,11 @@ final class WireClient {
         public RequestOrigin getOrigin() {
             long nowNanos = getMonotonicNanos();
             return new RequestOrigin(
-                    nowNanos, 0, nowNanos - lastResponseNanos, 0, () -> getMonotonicNanos() < closeTimeNanos);
+                    nowNanos,
+                    readDelayNanos,
+                    nowNanos - lastResponseNanos,
+                    0,
+                    () -> getMonotonicNanos() < closeTimeNanos);
         }
 
         @Override
