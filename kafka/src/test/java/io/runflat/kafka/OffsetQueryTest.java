@@ -277,6 +277,20 @@ class OffsetQueryTest {
         assertThat(partition.startOffset).isZero();
     }
 
+    @Test
+    void retransmittedDeletionBehindAnAnsweredRequestHasNoEffect() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(30_000);
+        listOffset(-1, 11);
+        broker.scheduler.runForMs(10);
+        client.sendRequest(createDeletion("events", -1).setTimeoutMs(30_000), 2);
+        broker.scheduler.runForMs(100);
+        var _ = client.channel.close();
+        broker.scheduler.runForMs(1_000);
+
+        assertThat(partition.startOffset).isZero();
+    }
+
     private ListOffsetsPartitionResponse listOffset(long timestamp, int version) {
         var topicData = new ListOffsetsRequestData.ListOffsetsTopic()
                 .setName(topic.name())

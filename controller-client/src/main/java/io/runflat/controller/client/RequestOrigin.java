@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The Kafka request that a broker passes on to the controller. The client sent it at an unknown time during the silence
- * between the connection's previous response and the read.
+ * between the connection's previous response and the read. A response to a request that may itself have been delayed does not count.
  *
  * @param readTimeNanos the monotonic time at which the broker read the request
  * @param readDelayNanos for how long the broker had not read the socket before, because earlier requests were waiting
@@ -30,6 +30,10 @@ public record RequestOrigin(
      * that has long gone one round trip before its close. A short silence leaves no time for that.
      */
     public long getCloseDeadlineNanos() {
+        return computeCloseDeadlineNanos(readTimeNanos, silenceNanos);
+    }
+
+    public static long computeCloseDeadlineNanos(long readTimeNanos, long silenceNanos) {
         return readTimeNanos + Math.min(silenceNanos, MAX_CLOSE_DELAY_NANOS);
     }
 }

@@ -31,16 +31,9 @@ public final class ClientConnection {
     private final HeldBatchMemory heldBatches;
     private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
     private final CommitPeriod commitPeriod = new CommitPeriod();
+    private final ConnectionSilence silence;
 
     private Runnable closeListener = () -> {};
-    private long lastReadNanos;
-    private long lastResponseNanos;
-    private long lastResponseVersion;
-
-    // The values of the two fields above at the last read.
-    private long silenceStartNanos;
-    private long silenceStartVersion;
-
     private volatile boolean hasProducedWithoutAcks;
     private volatile boolean hasReversingProducer;
     private boolean draining;
@@ -63,7 +56,8 @@ public final class ClientConnection {
         this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
         channel.closeFuture().addListener(_ -> activity.markClosed());
         this.heldBatches = new HeldBatchMemory(channel.alloc(), limits.memory());
-        recordResponse();
+        this.silence = new ConnectionSilence(
+                shard.getLoop().getClock().getMonotonicNanos(), shard.getImage().version());
     }
 
     public HeldBatchMemory getHeldBatches() {
@@ -132,7 +126,7 @@ public final class ClientConnection {
     }
 
     long getLastReadNanos() {
-        return lastReadNanos;
+        return silence.getLastReadNanos();
     }
 
     /** Thread-safe. */
@@ -184,19 +178,16 @@ public final class ClientConnection {
     }
 
     void recordRead() {
-        lastReadNanos = shard.getLoop().getClock().getMonotonicNanos();
-        silenceStartNanos = lastResponseNanos;
-        silenceStartVersion = lastResponseVersion;
+        silence.recordRead(shard.getLoop().getClock().getMonotonicNanos());
     }
 
     void recordResponse() {
-        lastResponseNanos = shard.getLoop().getClock().getMonotonicNanos();
-        lastResponseVersion = shard.getImage().version();
+        silence.recordResponse(
+                shard.getLoop().getClock().getMonotonicNanos(), shard.getImage().version());
     }
 
-    /** Returns the time from the previous response, or the accept, to the last read. */
     long getSilenceNanos() {
-        return lastReadNanos - silenceStartNanos;
+        return silence.getLengthNanos();
     }
 
     CommitPeriod getCommitPeriod() {
@@ -208,7 +199,7 @@ public final class ClientConnection {
     }
 
     long getSilenceStartVersion() {
-        return silenceStartVersion;
+        return silence.getStartVersion();
     }
 
     void markDraining() {

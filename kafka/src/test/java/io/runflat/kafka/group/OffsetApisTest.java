@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OffsetApisTest {
@@ -194,6 +197,24 @@ class OffsetApisTest {
 
         commitPartition(silentClient, 1, 40);
         commitPartition(silentClient, 0, 41);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    /** The broker answers the heartbeat before the commit and the close arrive. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 200})
+    void dropsLateCommitBehindADelayedHeartbeat(long closeDelayMs) {
+        WireClient silentClient = new WireClient(cluster, 0);
+        cluster.runForMs(30_000);
+        commitOffsets(9, "", 0);
+        cluster.runForMs(1_000);
+        silentClient.sendRequest(new HeartbeatRequestData().setGroupId(GROUP_ID), 4, HeartbeatResponseData.class);
+        cluster.runForMs(100);
+        silentClient.closeTimeNanos = silentClient.getMonotonicNanos()
+                + Duration.ofMillis(closeDelayMs).toNanos();
+
+        commitPartition(silentClient, 0, 40);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }

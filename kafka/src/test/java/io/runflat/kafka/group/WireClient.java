@@ -8,6 +8,7 @@ import io.runflat.groups.model.CommitPeriod;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.network.ConnectionSilence;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,7 +30,7 @@ final class WireClient {
 
     private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
     private final CommitPeriod commitPeriod = new CommitPeriod();
-    private long lastResponseNanos;
+    private final ConnectionSilence silence;
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
     long closeTimeNanos = Long.MAX_VALUE;
@@ -39,7 +40,7 @@ final class WireClient {
     WireClient(GroupCluster cluster, int brokerId) {
         this.cluster = cluster;
         this.brokerId = brokerId;
-        this.lastResponseNanos = getMonotonicNanos();
+        this.silence = new ConnectionSilence(getMonotonicNanos(), 0);
         new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
     }
 
@@ -54,10 +55,11 @@ final class WireClient {
             throw new AssertionError(api.key() + " version " + version + " is not registered");
         }
         ApiMessage received = transcodeMessage(request, api.key().messageType.newRequest(), (short) version);
+        silence.recordRead(getMonotonicNanos());
         ApiMessage response = cluster.awaitResult(GroupCluster.<ApiMessage>startCall(
                 callback -> api.handler().accept(received, new Context((short) version, callback))));
         if (getMonotonicNanos() < closeTimeNanos) {
-            lastResponseNanos = getMonotonicNanos();
+            silence.recordResponse(getMonotonicNanos(), 0);
         }
         return responseType.cast(
                 transcodeMessage(response, api.key().messageType.newResponse(), (short) version));
@@ -115,11 +117,7 @@ final class WireClient {
         public RequestOrigin getOrigin() {
             long nowNanos = getMonotonicNanos();
             return new RequestOrigin(
-                    nowNanos,
-                    readDelayNanos,
-                    nowNanos - lastResponseNanos,
-                    0,
-                    () -> getMonotonicNanos() < closeTimeNanos);
+                    nowNanos, readDelayNanos, silence.getLengthNanos(), 0, () -> getMonotonicNanos() < closeTimeNanos);
         }
 
         @Override

@@ -1,0 +1,17 @@
+# A late commit passed behind a delayed heartbeat
+
+**Found by** a tester (a model).
+
+**How it showed.** A proxy delayed a librdkafka member's connection from a heartbeat on. The member timed out, closed, and committed 200 on a new connection. The heartbeat
+arrived, and 100 ms later the commit of 100 with the close. The group's offset went back to 100. An admin request or DeleteRecords behind any answered request had the same gap.
+
+**Cause.** A request counted as sent after its connection's previous response. Clients pipeline, so the response to the delayed heartbeat made the old commit look new.
+
+**Fix.** In `ConnectionSilence`, reads keep the start of the silence until the close deadline of its first read. Commits, deletions, admin requests and DeleteRecords all take their origin from there.
+
+**Tests.** `OffsetApisTest.dropsLateCommitBehindADelayedHeartbeat`, `OffsetQueryTest.retransmittedDeletionBehindAnAnsweredRequestHasNoEffect` and `ConnectionSilenceTest`.
+The tests' `WireClient` now uses that class instead of its own copy of the rule.
+
+**Cost.** In the first 500 ms after a silence, an admin request also conflicts with a change that its own connection has just made, and waits up to 500 ms.
+
+**Left.** The 500 ms count from the first delayed request, so a request that arrives later than that behind it looks new. That is the known issue of the late close.

@@ -1,0 +1,53 @@
+package io.runflat.kafka.network;
+
+import io.runflat.controller.client.RequestOrigin;
+
+/**
+ * The period in which the client can have sent the bytes of a connection's last read. It starts at the previous response, unless
+ * that response may answer a delayed request: the bytes that the client pipelined behind such a request are as old, and arrive before
+ * its close. Owned by the connection's loop.
+ */
+public final class ConnectionSilence {
+    private long lastResponseNanos;
+    private long lastResponseVersion;
+    private long lastReadNanos;
+    private long startNanos;
+    private long startVersion;
+
+    /** The close deadline of the first read of this silence. Reads before it do not start a new silence. */
+    private long closeDeadlineNanos;
+
+    /** Takes the monotonic time and the broker's metadata version at the accept. */
+    public ConnectionSilence(long acceptNanos, long version) {
+        lastResponseNanos = acceptNanos;
+        lastResponseVersion = version;
+        closeDeadlineNanos = acceptNanos;
+    }
+
+    public void recordRead(long nowNanos) {
+        lastReadNanos = nowNanos;
+        if (nowNanos - closeDeadlineNanos >= 0) {
+            startNanos = lastResponseNanos;
+            startVersion = lastResponseVersion;
+            closeDeadlineNanos = RequestOrigin.computeCloseDeadlineNanos(nowNanos, getLengthNanos());
+        }
+    }
+
+    public void recordResponse(long nowNanos, long version) {
+        lastResponseNanos = nowNanos;
+        lastResponseVersion = version;
+    }
+
+    /** Returns the time from the start of the silence to the last read. */
+    public long getLengthNanos() {
+        return lastReadNanos - startNanos;
+    }
+
+    long getLastReadNanos() {
+        return lastReadNanos;
+    }
+
+    long getStartVersion() {
+        return startVersion;
+    }
+}
