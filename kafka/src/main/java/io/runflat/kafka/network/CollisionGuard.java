@@ -2,8 +2,6 @@ package io.runflat.kafka.network;
 
 import io.runflat.common.Clock;
 import io.runflat.common.MalformedDataException;
-import java.nio.ByteBuffer;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,10 +19,6 @@ final class CollisionGuard {
 
     private static final int MAX_EQUAL_HASH_COUNT = 256;
     private static final long TIMEOUT_MS = 2_000;
-
-    /** Each of their arrays of structures is a hash table, and different arrays may have the same keys. */
-    private static final Set<ApiKeys> NESTED_TABLE_APIS =
-            EnumSet.of(ApiKeys.CREATE_TOPICS, ApiKeys.ALTER_CONFIGS, ApiKeys.INCREMENTAL_ALTER_CONFIGS);
 
     private final @Nullable Clock clock;
     private final long deadlineMs;
@@ -65,11 +59,9 @@ final class CollisionGuard {
         return new CollisionGuard(clock, hasOnlyKeys);
     }
 
-    /** Call before {@code body} is decoded. An inline request has too few fields for a table to grow. */
-    void checkRepeatedKeys(ApiKeys apiKey, short version, ByteBuffer body) {
-        if (clock != null && NESTED_TABLE_APIS.contains(apiKey)) {
-            KeyScanner.checkKeys(apiKey.messageType.requestSchemas()[version], body);
-        }
+    /** An inline request has too few fields for a table to grow. */
+    boolean isInline() {
+        return clock == null;
     }
 
     /** {@code key} is a string or an ID that was just decoded. */

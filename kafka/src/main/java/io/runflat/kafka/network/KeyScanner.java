@@ -2,9 +2,12 @@ package io.runflat.kafka.network;
 
 import io.runflat.common.MalformedDataException;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.BoundField;
 import org.apache.kafka.common.protocol.types.CompactArrayOf;
@@ -18,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * their reader where an array begins or which field is a key.
  */
 final class KeyScanner {
+    /** Each of their arrays of structures is a hash table, and different arrays may have the same keys. */
+    private static final Set<ApiKeys> NESTED_TABLE_APIS =
+            EnumSet.of(ApiKeys.CREATE_TOPICS, ApiKeys.ALTER_CONFIGS, ApiKeys.INCREMENTAL_ALTER_CONFIGS);
+
     private final ByteBufferAccessor input;
     private int elementCount;
 
@@ -26,8 +33,10 @@ final class KeyScanner {
     }
 
     /** Requires that the key of each structure in an array is its first string, or its first field if it has no string. */
-    static void checkKeys(Schema schema, ByteBuffer body) {
-        new KeyScanner(body).scanStructure(schema);
+    static void checkKeys(ApiKeys apiKey, short version, ByteBuffer body) {
+        if (NESTED_TABLE_APIS.contains(apiKey)) {
+            new KeyScanner(body).scanStructure(apiKey.messageType.requestSchemas()[version]);
+        }
     }
 
     /** Returns the structure's key. */

@@ -63,7 +63,9 @@ final class RequestDecoder {
         }
         RequestReader reader = new RequestReader(frame.nioBuffer().slice(), maxHeapBytes, guard);
         RequestHeaderData header = new RequestHeaderData(reader, api.key().requestHeaderVersion(version));
-        guard.checkRepeatedKeys(api.key(), version, reader.buffer());
+        if (!guard.isInline()) {
+            KeyScanner.checkKeys(api.key(), version, reader.buffer());
+        }
         ApiMessage body = api.key().messageType.newRequest();
         body.read(reader, version);
         return new DecodedRequest(
