@@ -11,4 +11,7 @@ neither the magic number nor a version: the same fault may have overwritten the 
 **Tests.** `SharedFileTest`: `corruptTrailersKeepTheIdAndTheBatches` and `zeroFilledTrailerOfASpareFileKeepsTheId`.
 `zeroFilledEndOfTheLastWrittenFileReplacesTheId` guards the exception, and also passes without the fix.
 
+**Regression.** A tester (a model) zero-filled a file from inside its first frame. Replay ended before that file, so the ID was kept, and after a second disk fault nine acknowledged
+offsets were reused. A file with such a trailer now also counts as lost if replay did not reach it. Position 100 of the last test fails without that.
+
 **Cost.** None.

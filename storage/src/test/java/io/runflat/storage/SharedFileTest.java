@@ -185,7 +185,7 @@ final class SharedFileTest {
 
     /** No header remains that declares the lost frames synced. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 4_096})
+    @ValueSource(ints = {0, 100, 4_096})
     void zeroFilledEndOfTheLastWrittenFileReplacesTheId(int startPosition) throws IOException {
         storage.losePower();
         Path lastWrittenFile = null;

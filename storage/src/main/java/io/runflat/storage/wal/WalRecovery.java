@@ -118,7 +118,14 @@ public final class WalRecovery {
     public boolean hasLostFile() {
         return sharedFileLost
                 || !unusableFiles.isEmpty()
-                || (filesWithOverwrittenTrailer.contains(cursor.file()) && !cursor.isAtEndOfFile());
+                || filesWithOverwrittenTrailer.stream().anyMatch(this::mayHaveUnreplayedFrames);
+    }
+
+    /** The cursor enters a file only with its first intact frame. */
+    private boolean mayHaveUnreplayedFrames(WalFile file) {
+        return file.equals(cursor.file())
+                ? !cursor.isAtEndOfFile()
+                : firstSequences.getOrDefault(file, 0L) >= cursor.sequence();
     }
 
     /** Returns whether replay ended at the remains of a frame, which may have been durable. */
