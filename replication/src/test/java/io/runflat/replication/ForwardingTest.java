@@ -160,6 +160,37 @@ class ForwardingTest {
         assertThat(leader.readCommitted()).containsExactly(1L, 2L);
     }
 
+    /** The retry of batch 1 arrives between batches 2 and 3, while the leader holds the connection's first batch. */
+    @Test
+    void newBatchDoesNotOvertakeOneThatWaitedForARetry() {
+        AppendResult refused = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.electLeader(1, List.of(1, 2, 3));
+        formerLeader.appendFromClient(2, CONNECTION_ID);
+        assertThat(cluster.waitForResult(refused).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        formerLeader.appendFromClient(3, CONNECTION_ID);
+        cluster.scheduler.runForMs(1_000);
+
+        assertThat(formerLeader.readCommitted()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void reelectedLeaderDoesNotAppendAheadOfABatchThatItIsForwarding() {
+        leader.process.pause();
+        AppendResult refused = formerLeader.appendBatch(batch.copy(), CONNECTION_ID);
+        cluster.scheduler.runForMs(5);
+        cluster.electLeader(1, List.of(1, 3));
+        ByteBuf secondBatch = createBatch(2);
+        AppendResult second = formerLeader.appendBatch(secondBatch.copy(), CONNECTION_ID);
+        assertThat(cluster.waitForResult(refused).error).isEqualTo(PartitionError.NOT_LEADER_OR_FOLLOWER);
+        sendBatch(formerLeader, batch);
+        if (cluster.waitForResult(second).error != PartitionError.NONE) {
+            sendBatch(formerLeader, secondBatch);
+        }
+
+        assertThat(formerLeader.readCommitted()).containsExactly(1L, 2L);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void identicalBatchesKeepTheirPositions(int forwardingCount) {

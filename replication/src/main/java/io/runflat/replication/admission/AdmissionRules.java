@@ -51,16 +51,22 @@ public final class AdmissionRules {
     private final ReplicaState replica;
     private final PartitionLog log;
     private final ForwardingRaces races;
+    private final BatchForwarder forwarder;
     private final BooleanSupplier isLeadershipExpected;
     private final RetryRules retryRules;
     private long nextWarningMs;
 
     /** {@code resumeLater} has the held batches decided again in a later task. */
     AdmissionRules(
-            ReplicaState replica, ForwardingRaces races, BooleanSupplier isLeadershipExpected, Runnable resumeLater) {
+            ReplicaState replica,
+            ForwardingRaces races,
+            BatchForwarder forwarder,
+            BooleanSupplier isLeadershipExpected,
+            Runnable resumeLater) {
         this.replica = replica;
         this.log = replica.getLog();
         this.races = races;
+        this.forwarder = forwarder;
         this.isLeadershipExpected = isLeadershipExpected;
         this.retryRules = new RetryRules(replica, resumeLater);
     }
@@ -162,6 +168,10 @@ public final class AdmissionRules {
         if (!batch.identity.isIdempotent()) {
             if (leader.isDraining()) {
                 return canWait(batch, LONG_WAIT_MS) ? Wait.ELECTION : NOT_LEADER;
+            }
+            // A re-elected leader may still be forwarding an earlier batch, whose retry must be stored first.
+            if (forwarder.hasOpenPredecessor(batch) && canWait(batch, LONG_WAIT_MS)) {
+                return Wait.FORWARDED_BATCHES;
             }
             if (batch.isForwardable()
                     && races.mayHaveBatchesInTransit(batch, leader.getStartTimeMs())

@@ -51,7 +51,7 @@ public final class AppendAdmission {
         this.forwarder = forwarder;
         this.races = new ForwardingRaces(replica);
         CoalescedTask resumeTask = new CoalescedTask(replica.getShard().getLoop(), this::decideWaitingBatches);
-        this.rules = new AdmissionRules(replica, races, isLeadershipExpected, resumeTask::requestRun);
+        this.rules = new AdmissionRules(replica, races, forwarder, isLeadershipExpected, resumeTask::requestRun);
         this.tickTask = replica.getShard().getTicker().createTask(() -> {
             decideWaitingBatches();
             return races.removeExpired() || !waiting.isEmpty();
@@ -91,8 +91,9 @@ public final class AppendAdmission {
         passRunning = true;
         while (passRequired) {
             passRequired = false;
-            undecided.addAll(waiting.removeAll());
-            while (!undecided.isEmpty()) {
+            waiting.removeAll().reversed().forEach(undecided::addFirst);
+            // A batch whose wait may have ended is decided again before the batches that arrived after it.
+            while (!passRequired && !undecided.isEmpty()) {
                 admitBatch(undecided.remove());
             }
         }

@@ -59,9 +59,16 @@ public final class BatchForwarder {
         }
     }
 
+    private record StreamKey(@Nullable RefusalHistory connection, PartitionId partitionId) {
+        StreamKey(IncomingBatch batch) {
+            this(batch.getConnection(), batch.partitionId);
+        }
+    }
+
     private final ShardContext shard;
     private final Transport transport;
     private final Map<Target, Client> clients = new LinkedHashMap<>();
+    private final Map<StreamKey, Integer> openStreamCounts = new HashMap<>();
 
     public BatchForwarder(ShardContext shard, Transport transport) {
         this.shard = shard;
@@ -83,6 +90,11 @@ public final class BatchForwarder {
         }
         Target target = new Target(leader.id(), leader.epoch(), batch.partitionId.getShardIndex(leader.shardCount()));
         clients.computeIfAbsent(target, _ -> new Client(target, leader)).addBatch(batch, info.leaderEpoch());
+    }
+
+    /** Returns whether a batch of the same connection and partition is being forwarded. That ends within {@link #TIMEOUT_MS}. */
+    boolean hasOpenPredecessor(IncomingBatch batch) {
+        return !openStreamCounts.isEmpty() && openStreamCounts.containsKey(new StreamKey(batch));
     }
 
     /** Refuses the open batches, once the broker stops. */
@@ -147,6 +159,7 @@ public final class BatchForwarder {
             long sendTimeMs = Objects.requireNonNull(batch.origin).arrivalTimeMs() + CLOSE_WAIT_MS;
             ScheduledTask timeout = shard.getLoop().scheduleMs(TIMEOUT_MS, this::close);
             int identicalCount = openCounts.merge(new ContentKey(batch), 1, Integer::sum) - 1;
+            openStreamCounts.merge(new StreamKey(batch), 1, Integer::sum);
             openRequests.put(nextRequestId++, new OpenRequest(batch, leaderEpoch, identicalCount, sendTimeMs, timeout));
             // The extra millisecond covers the rounding of the clock.
             shard.getLoop().scheduleMs(Math.max(0, sendTimeMs + 1 - getNowMs()), this::sendDueBatches);
@@ -238,6 +251,7 @@ public final class BatchForwarder {
             }
             request.timeout.cancel();
             openCounts.computeIfPresent(new ContentKey(request.batch), (_, count) -> count > 1 ? count - 1 : null);
+            openStreamCounts.computeIfPresent(new StreamKey(request.batch), (_, count) -> count > 1 ? count - 1 : null);
             if (accepted) {
                 // This refusal is not recorded, since later batches cannot overtake a stored one.
                 request.batch.callback.onAppendComplete(PartitionError.NOT_LEADER_OR_FOLLOWER, -1);
