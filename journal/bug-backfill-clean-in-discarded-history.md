@@ -8,6 +8,9 @@ their tombstones were purged.
 **Fix.** `RangeFetch` lowers the clean offset of a copy from a peer that may have missed the election: to the end of the requested offsets, and at most to the election's offset.
 Refusing such copies was rejected, because the peer is about to quarantine the range, so all of it would be lost.
 
-**Cost.** Such a copy is compacted again. It is refused if a later range of the log has purged tombstones.
+**Regression.** A second tester (a model) showed that the first version refused every segment before a purged one, because the backfill copies the newest first, so the range was declared
+lost. The limit is now at least the log's purge offset. `purgedRangesAreBackfilledFromAPeerThatMissedTheElection` fails without that.
+
+**Cost.** Such a copy is compacted again. It is refused if the log has purged tombstones from after the election.
 
 **Test.** `ForcedElectionTest.backfilledRangeIsCompactedAgainstRecordsAtReusedOffsets` fails without the fix. The tester's script passes.

@@ -21,3 +21,7 @@ The same faults then gave no incomplete result, 17,483 complete ones and 23,088 
 **Cost.** Every listing fails during those periods, also one that would have been complete, and for as long as an offsets partition is offline. A cluster of one broker has no 12 s period.
 
 **Open.** A request that reaches the former coordinator after those periods, on a connection without an earlier attempt, looks like a new listing. `failsAFirstAttemptThatArrivesLongAfterAMove` is expected to fail.
+
+**Open, second.** A tester (a model) dropped the packets between the successor and the controller for 0.7 s and killed the coordinator. The successor's image still showed that broker as the
+leader, so listings succeeded without its groups. The lease outlasts such a gap, so a fix needs the controller's confirmation after each request's arrival, and listings would then fail
+without a controller. It was not implemented. `failsOnABrokerThatHasMissedTheCoordinatorsFencing` is expected to fail.

@@ -8,6 +8,9 @@ of its first segment. Its compacted size was 22 KB, and at most 0.3 MB were writ
 **Fix.** `LagWindow` samples the log end, and only extents and unflushed batches above the oldest sample within the lag count. Until the samples cover the lag, as after a
 restart, the write time of the preceding extent is the bound. That time is taken at the flush, so the bound can then include up to 2 MiB of older records.
 
-**Cost.** The segment in which the lag begins does not count, so such a log can be one segment larger.
+**Second find.** Another tester (a model) paused a follower, which then appended 40 s of records at once, led, and deleted the same keys. Only records of the leader's own epoch count now.
+`batchesOfAnEarlierLeaderDoNotCountAsWithinTheMinimumLag` fails without that.
+
+**Cost.** The segment in which the lag begins does not count, and each election restarts the count. Such a log can be larger by one segment, and by the limit for each election within the lag.
 
 **Test.** `RetentionSizeTest.olderBatchesOfTheActiveSegmentDoNotCountAsWithinTheMinimumLag` fails without the fix. The tester's script keeps 100 of 100 keys.

@@ -38,6 +38,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -69,6 +70,7 @@ public final class GroupCluster {
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
     private final List<GroupCoordinators> brokers = new ArrayList<>();
+    private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
     private final Set<Integer> fencedIds = new HashSet<>();
     private final CommitPeriod commitPeriod = new CommitPeriod();
     private final List<Shards> shards = new ArrayList<>();
@@ -99,7 +101,8 @@ public final class GroupCluster {
         EventLoop loop = processes.getLast().createLoop("shard");
         FakeReplica replica = new FakeReplica(brokerId, log, loop);
         log.replicas.add(replica);
-        FakeShard shard = new FakeShard(loop, replica, this::createImage);
+        FakeShard shard = new FakeShard(
+                loop, replica, () -> Objects.requireNonNullElseGet(frozenImages.get(brokerId), this::createImage));
         shards.add(shard);
         brokers.add(GroupCoordinators.start(
                 brokerId,
@@ -135,6 +138,11 @@ public final class GroupCluster {
             fencedIds.remove(brokerId);
         }
         publishImage();
+    }
+
+    /** The broker's shards keep the current image. */
+    public void freezeImage(int brokerId) {
+        frozenImages.put(brokerId, createImage());
     }
 
     public void closeReplica(int brokerId) {

@@ -176,6 +176,31 @@ class ForcedElectionTest {
         assertThat(gapFlags).containsExactly(true);
     }
 
+    /** The backfill copies the newest segment first, and each earlier one must be clean up to its purge offset. */
+    @Test
+    void purgedRangesAreBackfilledFromAPeerThatMissedTheElection() {
+        cluster.replicas = List.of(1, 2);
+        cluster.commitIsr(1, 2);
+        enableCompaction();
+        cluster.isolate(3);
+        for (int key = 0; key < 600; key++) {
+            commitKeys(key, key + 1, key % 10 == 0 ? TestRecordFilter.TOMBSTONE : 1);
+        }
+        cluster.scheduler.runUntil(() -> first.getLog().getRanges().getPurgeOffset() > 400, 120_000);
+        cluster.replicas = List.of(1, 2, 3);
+        cluster.publishImage();
+        cluster.waitUntil(() -> third.getLog() != null);
+        third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 100_000, 0);
+
+        cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.electLeader(3, List.of(3), 3);
+        cluster.network.unblockAllLinks();
+        cluster.scheduler.runForMs(30_000);
+
+        assertThat(third.getLog().getRanges().listAbsentRanges()).isEmpty();
+        assertThat(third.getLog().getRanges().isComplete()).isTrue();
+    }
+
     private void enableCompaction() {
         List.of(first, second).forEach(broker -> broker.renewsLease = true);
         cluster.topicConfig = TopicConfig.create(
@@ -184,6 +209,8 @@ class ForcedElectionTest {
                         "compact",
                         "segment.bytes",
                         "4096",
+                        "delete.retention.ms",
+                        "100",
                         "segment.ms",
                         "500",
                         "min.cleanable.dirty.ratio",

@@ -10,6 +10,7 @@ import io.runflat.common.RecordBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,6 +198,23 @@ final class RetentionSizeTest {
         storage.appendCommittedBatches(log, 20, BATCH_SIZE);
 
         storage.scheduler.runUntil(() -> log.getStartOffset() == 1, FLUSH_WAIT_MS);
+    }
+
+    /** A follower that catches up appends old records, and may be elected before the next check. */
+    @Test
+    void batchesOfAnEarlierLeaderDoNotCountAsWithinTheMinimumLag() {
+        List<TestBatch> batches = storage.appendCommittedBatches(log, 1, BATCH_SIZE);
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+        compactRange(0, batches, 1);
+        setRetentionBytes(10 * BATCH_SIZE, 60_000);
+        storage.scheduler.runForMs(120_000);
+
+        IntStream.range(0, 20).forEach(_ -> storage.appendBatch(log, BATCH_SIZE));
+        log.appendMarker(log.getEndEpoch() + 1);
+        storage.appendCommittedBatches(log, 1, BATCH_SIZE);
+        storage.scheduler.runForMs(FLUSH_WAIT_MS);
+
+        assertThat(log.getStartOffset()).isZero();
     }
 
     /** The tail still has the original batch, which starts below the compacted range. */

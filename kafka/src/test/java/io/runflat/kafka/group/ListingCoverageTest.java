@@ -94,6 +94,17 @@ class ListingCoverageTest {
         assertThat(getListingError(0)).isEqualTo(Errors.NOT_COORDINATOR);
     }
 
+    /** A client with current metadata does not ask broker 0, which broker 1 still takes for the coordinator. */
+    @Test
+    @ExpectedToFail(value = "outdated-image-omits-groups", withExceptions = AssertionError.class)
+    void failsOnABrokerThatHasMissedTheCoordinatorsFencing() {
+        cluster.freezeImage(1);
+        cluster.setFenced(0, true);
+        cluster.suspendCoordinator(PartitionInfo.NO_BROKER);
+
+        assertThat(getListingError(1)).isEqualTo(Errors.NOT_COORDINATOR);
+    }
+
     private void assertListingsSucceed(int... brokerIds) {
         for (int brokerId : brokerIds) {
             assertThat(getListingError(brokerId)).as("broker %d", brokerId).isEqualTo(Errors.NONE);

@@ -224,7 +224,7 @@ final class RangeFetch {
 
     /**
      * A forced election reuses offsets, so the clean offset of a peer that may have missed it can refer to discarded records.
-     * Only the requested offsets from before the election are common to both logs.
+     * Offsets from before the election are common to both logs if they are requested, or if a purge has passed them.
      */
     private long findMaxCleanOffset(int peerId, int leaderEpoch) {
         int electionEpoch = replica.getInfo().forcedElectionEpoch();
@@ -232,7 +232,8 @@ final class RangeFetch {
             return Long.MAX_VALUE;
         }
         LogPosition electionStart = log.getEpochHistory().findEpochEnd(electionEpoch - 1);
-        return electionStart == null ? missingEndOffset : Math.min(missingEndOffset, electionStart.offset());
+        long commonEndOffset = Math.max(missingEndOffset, log.getRanges().getPurgeOffset());
+        return electionStart == null ? commonEndOffset : Math.min(commonEndOffset, electionStart.offset());
     }
 
     private void writeRecords(RangeData.Records records, long maxCleanOffset) {

@@ -39,7 +39,8 @@ final class LagWindow {
                 startOffset = Math.min(startOffset, extent.endOffset());
             }
         }
-        return startOffset;
+        // A follower may append records long after their commit, so only a leader's own epoch has accurate times.
+        return Math.max(startOffset, log.state.epochs.findEpochStartOffset(log.state.epochs.getEndEpoch()));
     }
 
     private boolean isLastRecordYounger(Extent extent, RetentionTimes times, long lagMs) {
