@@ -108,6 +108,28 @@ class FullDirectoryCompactionTest {
         cluster.scheduler.runUntil(() -> third.directory.getHealth() == DirectoryHealth.HEALTHY, 120_000);
     }
 
+    /** Each skip adds absent offsets that are younger than {@code min.compaction.lag.ms}. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20_000, 70_000})
+    void freesAFullFollowerWithAMinimumLagWhileWritesContinue(int minLagMs) {
+        commitCleanKeys();
+        configureTopic(
+                Map.of("cleanup.policy", "compact", "segment.bytes", "4096", "min.compaction.lag.ms", "" + minLagMs));
+        setLeaseRenewal(true);
+        third.reduceFreeSpaceToReserve();
+        cluster.waitUntil(() -> third.directory.getHealth() == DirectoryHealth.FULL);
+        third.reportedHealth = DirectoryHealth.FULL;
+        cluster.commitIsr(1, 2);
+        IntStream.range(0, 1_000).forEach(key -> cluster.commitValues(encodeRecord(key, TOMBSTONE)));
+
+        for (int second = 0; second < 300 && third.directory.getHealth() == DirectoryHealth.FULL; second++) {
+            cluster.commitValues(encodeRecord(1_000, second));
+            cluster.scheduler.runForMs(1_000);
+        }
+
+        assertThat(third.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+    }
+
     /** The directory is not full, but within one reserve of it, which pauses the backfill. */
     @Test
     void freesTheSpaceForAPausedBackfill() {

@@ -145,12 +145,9 @@ final class CompactionPlanner {
     CompactionPlan planAcrossAbsentRanges(long purgeOffset) {
         for (List<HeldRange> run : joinSections()) {
             long cleanOffset =
-                    findCleanOffset(run, skipBlockedRanges(run.getLast().range().endOffset()));
-            long endOffset = measureBacklog(run, cleanOffset, 0).endOffset();
-            long blockedEndOffset = skipBlockedRanges(endOffset);
-            if (log.getRanges().getMinAgeMs(blockedEndOffset) >= policy.minLagMs()) {
-                endOffset = blockedEndOffset;
-            }
+                    findCleanOffset(run, skipBlockedRanges(run.getLast().range().endOffset(), 0));
+            long endOffset =
+                    skipBlockedRanges(measureBacklog(run, cleanOffset, 0).endOffset(), policy.minLagMs());
             // The keys of an absent range may supersede any number of bytes, so the dirty ratio does not apply.
             if (endOffset > cleanOffset
                     && (hasBlockedOffset(cleanOffset, endOffset) || findDueOffset(run, cleanOffset, 0) > cleanOffset)) {
@@ -172,16 +169,16 @@ final class CompactionPlanner {
                 runs.add(new ArrayList<>());
             }
             runs.getLast().addAll(section);
-            nextOffset = skipBlockedRanges(section.getLast().range().endOffset());
+            nextOffset = skipBlockedRanges(section.getLast().range().endOffset(), 0);
         }
         return runs;
     }
 
-    /** Returns the first offset from {@code offset} that is in no blocked range. */
-    private long skipBlockedRanges(long offset) {
+    /** Returns the first offset from {@code offset} that is in no blocked range with an age of at least {@code minAgeMs}. */
+    private long skipBlockedRanges(long offset, long minAgeMs) {
         long nextOffset = offset;
         for (OffsetRange range : blockedRanges) {
-            if (range.containsOffset(nextOffset)) {
+            if (range.containsOffset(nextOffset) && log.getRanges().getMinAgeMs(range.endOffset()) >= minAgeMs) {
                 nextOffset = range.endOffset();
             }
         }
