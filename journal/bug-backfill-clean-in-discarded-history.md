@@ -9,7 +9,8 @@ their tombstones were purged.
 Refusing such copies was rejected, because the peer is about to quarantine the range, so all of it would be lost.
 
 **Regression.** A second tester (a model) showed that the first version refused every segment before a purged one, because the backfill copies the newest first, so the range was declared
-lost. The limit is now at least the log's purge offset. `purgedRangesAreBackfilledFromAPeerThatMissedTheElection` fails without that.
+lost. The limit is now at least the log's purge offset; `purgedRangesAreBackfilledFromAPeerThatMissedTheElection` fails without that. The tester's script still lost the newer segments
+after an older one was copied first, so the limit also reaches the last absent range from before the election. Only that script shows this part; it then passed twice.
 
 **Cost.** Such a copy is compacted again. It is refused if the log has purged tombstones from after the election.
 

@@ -224,7 +224,7 @@ final class RangeFetch {
 
     /**
      * A forced election reuses offsets, so the clean offset of a peer that may have missed it can refer to discarded records.
-     * Offsets from before the election are common to both logs if they are requested, or if a purge has passed them.
+     * Offsets from before the election are common to both logs if they are requested or absent, or if a purge has passed them.
      */
     private long findMaxCleanOffset(int peerId, int leaderEpoch) {
         int electionEpoch = replica.getInfo().forcedElectionEpoch();
@@ -232,8 +232,12 @@ final class RangeFetch {
             return Long.MAX_VALUE;
         }
         LogPosition electionStart = log.getEpochHistory().findEpochEnd(electionEpoch - 1);
-        long commonEndOffset = Math.max(missingEndOffset, log.getRanges().getPurgeOffset());
-        return electionStart == null ? commonEndOffset : Math.min(commonEndOffset, electionStart.offset());
+        long electionOffset = electionStart == null ? Long.MAX_VALUE : electionStart.offset();
+        long commonEndOffset = log.getRanges().listAbsentRanges().stream()
+                .mapToLong(absent -> absent.range().endOffset())
+                .filter(offset -> offset <= electionOffset)
+                .reduce(Math.max(missingEndOffset, log.getRanges().getPurgeOffset()), Math::max);
+        return Math.min(commonEndOffset, electionOffset);
     }
 
     private void writeRecords(RangeData.Records records, long maxCleanOffset) {
