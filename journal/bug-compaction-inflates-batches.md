@@ -12,7 +12,11 @@ spans it, at rising levels until it fits. That batch now has 805,947 bytes. The 
 Keeping the original would keep deleted values. Splitting the batch would give replicas different batch boundaries.
 So a size is not guaranteed: fewer records can compress worse. In one Snappy batch they took 2% more with the producer's own settings.
 
-**Tests.** `BatchFilterTest`: `batchOfALargerWindowKeepsItsRatio` and `largeBatchOfAHigherLevelDoesNotGrow`.
+**Failed attempt.** The first version also tried gzip level 9, LZ4 level 17 and zstd level 19. A tester (a model) wrote a 3 MB gzip batch that took over 120 s at level 9, so each pass
+timed out and the batch was never compacted. That hang is worse than growth, so those levels were removed.
 
-**Cost.** Only for such batches: up to three more compressions on the compaction thread. The last, zstd level 19, is slow: a test that applies it twice to 7 MB of text took 21 s on a busy machine.
+**Tests.** `BatchFilterTest`: `batchOfALargerWindowKeepsItsRatio` and `gzipOutputDoesNotDependOnTheProducersLevel`. `largeBatchOfAHigherLevelDoesNotGrow` is expected to fail: its gzip
+batch grows by 2%, its LZ4 batch by 21% and its zstd batch by 38%.
+
+**Cost.** Only for such batches: up to two more compressions on the compaction thread.
 The retry needs a zstd window of up to 64 MiB outside the heap, also in consumers, or two LZ4 blocks of 4 MiB.

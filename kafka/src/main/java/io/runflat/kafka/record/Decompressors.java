@@ -62,14 +62,16 @@ public final class Decompressors {
         return CODECS.get(codecId).wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2);
     }
 
-    /** Returns the levels for {@link #openLongRangeCompressor}, fastest first. Snappy has one, and no compression none. */
+    /**
+     * Returns the levels for {@link #openLongRangeCompressor}, fastest first. The window of gzip is fixed. The codecs' highest
+     * levels are omitted, because one batch can take longer than the timeout of a compaction step.
+     */
     static List<Integer> getLongRangeLevels(int codecId) {
         return switch (CompressionType.forId(codecId)) {
-            case NONE -> List.of();
-            case GZIP -> List.of(9);
+            case NONE, GZIP -> List.of();
             case SNAPPY -> List.of(0);
-            case LZ4 -> List.of(9, 17);
-            case ZSTD -> List.of(3, 9, 19);
+            case LZ4 -> List.of(9);
+            case ZSTD -> List.of(3, 9);
         };
     }
 
@@ -77,8 +79,7 @@ public final class Decompressors {
     static OutputStream openLongRangeCompressor(int codecId, int level, int contentBytes, ByteBufferOutputStream output)
             throws IOException {
         return switch (CompressionType.forId(codecId)) {
-            case NONE -> output;
-            case GZIP -> Compression.gzip().level(level).build().wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2);
+            case NONE, GZIP -> openCompressor(codecId, output);
             case SNAPPY -> new SnappyOutputStream(output, SNAPPY_MAX_MATCH_DISTANCE);
             case LZ4 -> new Lz4BlockOutputStream(output, LZ4_BLOCK_SIZE_4_MIB, level, false, false);
             case ZSTD -> {
