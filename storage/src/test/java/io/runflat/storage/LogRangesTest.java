@@ -76,6 +76,20 @@ final class LogRangesTest {
     }
 
     @Test
+    void deletionOfAnAbsentRangeCountsAsContiguousOnlyOnceItIsDurable() {
+        target.skipTo(source.createCommittedSnapshot(), 0, 0);
+        storage.waitUntilDurable(target);
+        storage.walLoop.setStalled(true);
+
+        target.advanceStartOffset(300, () -> {});
+        storage.scheduler.runForMs(10);
+        assertThat(target.getRanges().getContiguousDurableOffset()).isEqualTo(10);
+
+        storage.walLoop.setStalled(false);
+        storage.scheduler.runUntil(() -> target.getRanges().getContiguousDurableOffset() == 300, 1_000);
+    }
+
+    @Test
     void replacementCountsAsContiguousOnlyOnceItIsDurable() {
         target.skipTo(source.createCommittedSnapshot(), 0, 0);
         storage.waitUntilDurable(target);

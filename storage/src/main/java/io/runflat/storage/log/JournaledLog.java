@@ -88,14 +88,9 @@ final class JournaledLog {
 
     void raiseStartOffset(long offset) {
         if (!closed && offset > state.getStartOffset()) {
-            boolean hadHoles = state.extents.hasHoles();
             // A follower starts at the first batch, so that must lie above the damage that is now hidden.
             changeStart(offset, Math.max(state.getFirstBatchOffset(), state.findDamageEnd(offset)));
             shard.deleteSegmentsWhenDurable(state.removeSegmentsBelowStart());
-            if (hadHoles) {
-                // The deletion of an absent range raises the contiguous durable offset.
-                shard.submitter.submitBarrier(() -> notifyListener(PartitionLog.Listener::onDurableAdvanced));
-            }
         }
     }
 

@@ -35,7 +35,7 @@ final class RangeTracker implements LogRanges {
     private final RangeReader reader;
     private final PurgeGuard purgeGuard;
 
-    /** The first absent offset before each replacement that is not yet durable, in WAL order. */
+    /** The first absent offset before each replacement or deletion that is not yet durable, in WAL order. */
     private final Queue<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
 
     RangeTracker(JournaledLog log, DamageTracker damage, ColdLogReader coldReader) {
@@ -166,6 +166,21 @@ final class RangeTracker implements LogRanges {
     @Override
     public void setPeerPurgeOffset(long offset) {
         purgeGuard.setPeerPurgeOffset(offset);
+    }
+
+    /** The deletion of an absent range raises the contiguous durable offset only once a crash cannot undo it. */
+    void raiseStartOffset(long offset) {
+        boolean mayDeleteAbsentRange = !log.isClosed() && offset > state.getStartOffset() && state.extents.hasHoles();
+        if (mayDeleteAbsentRange) {
+            undurableAbsentOffsets.add(findFirstAbsentOffset());
+        }
+        log.raiseStartOffset(offset);
+        if (mayDeleteAbsentRange) {
+            log.shard.submitter.submitBarrier(() -> {
+                undurableAbsentOffsets.remove();
+                log.notifyListener(PartitionLog.Listener::onDurableAdvanced);
+            });
+        }
     }
 
     private long findFirstAbsentOffset() {

@@ -208,7 +208,7 @@ final class WalBackedLog implements PartitionLog {
 
     @Override
     public void advanceStartOffset(long offset, Runnable onDurable) {
-        core.raiseStartOffset(offset);
+        ranges.raiseStartOffset(offset);
         shard.submitter.submitBarrier(onDurable);
     }
 
