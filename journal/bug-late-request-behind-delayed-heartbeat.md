@@ -14,4 +14,5 @@ The tests' `WireClient` now uses that class instead of its own copy of the rule.
 
 **Cost.** In the first 500 ms after a silence, an admin request also conflicts with a change that its own connection has just made, and waits up to 500 ms.
 
-**Left.** The 500 ms count from the first delayed request, so a request that arrives later than that behind it looks new. That is the known issue of the late close.
+**Left.** The 500 ms count from the first delayed request, so a request that arrives later than that behind it looks new. A second tester (a model) showed that with a gap of 700 ms,
+and `dropsLateCommitLongAfterADelayedHeartbeat` is expected to fail. That tester also measured the cost: DeleteTopics just after CreateTopics on an idle connection took 585 ms instead of 65 ms.

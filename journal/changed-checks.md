@@ -196,3 +196,11 @@ Covers these four files only.
 | `tools/fault-run` | Real device stalls and I/O errors, torn blocks, WAL and checkpoint corruption, forced elections, several wrong clocks, TLS, several directories, and over 12,000 messages/s |
 | Fleet and latency runs | The read-back of the logs |
 | librdkafka's suite | Every release after 0.1.0 |
+
+## Listings, controller histories and late requests
+
+Testers (models) who did not write these changes read them.
+
+- `MemberHistoryTest` is as strict. `MembershipApisTest` no longer requires a listing to succeed immediately after a move; `ListingCoverageTest` requires it after 2.1 s.
+- `WireClient` is slightly less strict: it uses `ConnectionSilence`, so only `ConnectionSilenceTest` checks that class independently.
+- Not reviewed: the required probe `range_repaired` became `range_fetched` at the same code location, and `largeBatchOfAHigherLevelDoesNotGrow` is [expected to fail](bug-compaction-inflates-batches.md).

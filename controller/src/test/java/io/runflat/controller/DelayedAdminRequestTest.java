@@ -250,6 +250,22 @@ class DelayedAdminRequestTest {
         assertRefused(forwardRequest(createAlteration(1_000), origin));
     }
 
+    /** The request is in the socket from the start of the pause, which is too short for a fencing. */
+    @Test
+    @ExpectedToFail(value = "timed-out-request-in-paused-broker", withExceptions = AssertionError.class)
+    void refusesRequestOfAConnectedClientThatWaitedDuringAShortPause() {
+        broker.process.pause();
+        cluster.scheduler.runForMs(1_100);
+        var newer = forwardThroughBroker(2, createAlteration(2_000));
+        cluster.scheduler.runForMs(100);
+        broker.process.resume();
+        assertSucceeds(newer);
+
+        getError(forwardRequest(createAlteration(1_000), createOrigin()));
+
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
     @Test
     void acceptsOldRequestAfterAnElectionAndANewerChangeOfAnotherResource() {
         RequestOrigin origin = createOrigin();

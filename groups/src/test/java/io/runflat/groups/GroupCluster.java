@@ -145,6 +145,12 @@ public final class GroupCluster {
         frozenImages.put(brokerId, createImage());
     }
 
+    public void pauseBroker(int brokerId, long durationMs) {
+        processes.get(brokerId).pause();
+        runForMs(durationMs);
+        processes.get(brokerId).resume();
+    }
+
     public void closeReplica(int brokerId) {
         log.replicas.get(brokerId).close();
     }

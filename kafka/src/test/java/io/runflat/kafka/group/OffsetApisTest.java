@@ -205,16 +205,40 @@ class OffsetApisTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 200})
     void dropsLateCommitBehindADelayedHeartbeat(long closeDelayMs) {
+        assertCommitBehindAHeartbeatIsDropped(100, closeDelayMs);
+    }
+
+    @Test
+    @ExpectedToFail(value = "late-request-behind-delayed-heartbeat", withExceptions = AssertionError.class)
+    void dropsLateCommitLongAfterADelayedHeartbeat() {
+        assertCommitBehindAHeartbeatIsDropped(700, 0);
+    }
+
+    private void assertCommitBehindAHeartbeatIsDropped(long commitDelayMs, long closeDelayMs) {
         WireClient silentClient = new WireClient(cluster, 0);
         cluster.runForMs(30_000);
         commitOffsets(9, "", 0);
         cluster.runForMs(1_000);
         silentClient.sendRequest(new HeartbeatRequestData().setGroupId(GROUP_ID), 4, HeartbeatResponseData.class);
-        cluster.runForMs(100);
+        cluster.runForMs(commitDelayMs);
         silentClient.closeTimeNanos = silentClient.getMonotonicNanos()
                 + Duration.ofMillis(closeDelayMs).toNanos();
 
         commitPartition(silentClient, 0, 40);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    /** The deletion is in the socket from the start of the pause, and the coordinator reads a newer commit first. */
+    @Test
+    @ExpectedToFail(value = "timed-out-request-in-paused-broker", withExceptions = AssertionError.class)
+    void dropsDeletionOfAConnectedClientThatWaitedDuringAShortPause() {
+        WireClient connectedClient = new WireClient(cluster, 0);
+        cluster.runForMs(5_000);
+        cluster.pauseBroker(0, 1_200);
+        commitOffsets(9, "", 0);
+
+        sendDeletion(connectedClient, ApiKeys.DELETE_GROUPS);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }
