@@ -172,15 +172,21 @@ final class RangeTracker implements LogRanges {
     void raiseStartOffset(long offset) {
         boolean mayDeleteAbsentRange = !log.isClosed() && offset > state.getStartOffset() && state.extents.hasHoles();
         if (mayDeleteAbsentRange) {
-            undurableAbsentOffsets.add(findFirstAbsentOffset());
+            retainAbsentOffset();
         }
         log.raiseStartOffset(offset);
         if (mayDeleteAbsentRange) {
-            log.shard.submitter.submitBarrier(() -> {
-                undurableAbsentOffsets.remove();
-                log.notifyListener(PartitionLog.Listener::onDurableAdvanced);
-            });
+            log.shard.submitter.submitBarrier(this::releaseAbsentOffset);
         }
+    }
+
+    private void retainAbsentOffset() {
+        undurableAbsentOffsets.add(findFirstAbsentOffset());
+    }
+
+    private void releaseAbsentOffset() {
+        undurableAbsentOffsets.remove();
+        log.notifyListener(PartitionLog.Listener::onDurableAdvanced);
     }
 
     private long findFirstAbsentOffset() {
@@ -190,7 +196,7 @@ final class RangeTracker implements LogRanges {
 
     private void publishReplacement(Replacement replacement, Runnable onDurable) {
         CodeProbes.recordHit("storage.range_replaced");
-        undurableAbsentOffsets.add(findFirstAbsentOffset());
+        retainAbsentOffset();
         log.recordRemovalOfDamage();
         List<Segment> unused = state.replaceRange(replacement);
         log.journal.logMutation(EntryHeader.Type.REPLACE, replacement.encodeReplacement(Unpooled.buffer()));
@@ -199,8 +205,7 @@ final class RangeTracker implements LogRanges {
         log.shard.submitter.submitBarrier(() -> {
             // Separate from retention's deletions, which on a full disk may run before their WAL entries are durable.
             log.shard.services.segmentFiles().deleteSegments(unused);
-            undurableAbsentOffsets.remove();
-            log.notifyListener(PartitionLog.Listener::onDurableAdvanced);
+            releaseAbsentOffset();
             onDurable.run();
         });
         log.notifyListener(PartitionLog.Listener::onReadReady);
