@@ -1,17 +1,25 @@
-# ISR members keep different log starts after a forced election (open)
+# ISR members kept different log starts after a forced election
 
 **Found by** a tester (a model). The winner of a forced election had missed a DeleteRecords up to offset 500. With all replicas in the ISR again, consumers
 read offsets 0 to 499, which vanished at the next handover.
 
-**Cause.** A returning follower keeps its log if its start lies within the prefix that it shares with the leader. That start is from the discarded history,
-a log start never falls, and a stream carries one only from the leader to the follower.
+**Cause.** A returning follower kept its log if its start lay within the prefix that it shares with the leader. That start was from the discarded history,
+a log start never fell, and a stream carried one only from the leader to the follower.
 
-**Designs.** None was implemented.
+**Fix.** A stream from a position before the forced election begins with a `LogOutline`: the leader's start, first absent offset and epoch markers.
+
+- If the leader has all the deleted offsets, the follower lowers its start in one WAL entry, ahead of the election's marker, and backfills them.
+- Otherwise they could become a lost range, or stay absent while a dead replica is awaited. The follower keeps its start and reports it, and the leader adopts it, as its backfill would.
+
+**Rejected designs.**
 
 | Design | Problem |
 |---|---|
-| The leader adopts the follower's start within the common prefix | The deletion can depend on discarded records: `retention.bytes` counted them, or they were the snapshot for which the group log was trimmed. The leader would delete at once what only a handover deletes now. A follower without a discarded suffix is no exception, since a log start precedes the batches above it. |
-| A follower whose start is above the leader's quarantines its log and copies the leader's | Under retention that is the usual case, so whole logs would be copied to the quarantine. It also removes the copies that an incomplete or corrupt leader needs. |
-| The follower lowers its start and backfills the gap as an absent range | Safe, and the one to build. It needs a WAL entry that lowers the start and prepends the leader's epoch history, and the leader's start before the follower's admission. |
+| The leader always adopts the follower's start | The deletion can depend on discarded records: `retention.bytes` counted them, or they were the snapshot for which the group log was trimmed. |
+| The follower quarantines its log and copies the leader's | Under retention that is the usual case. It also removes the copies that an incomplete or corrupt leader needs. |
 
-**Tests.** `DiscardedLogStartTest.nextLeaderKeepsTheRecordsBelowADiscardedLogStart` is expected to fail. `forcedLeaderKeepsTheRecordsBelowADiscardedLogStart` rules out the first design.
+**Cost.** A WAL entry and a replication entry in version 3. The follower is incomplete until it has copied the deleted records, or retention deletes them
+again. An incomplete winner still adopts a deletion that counted discarded bytes.
+
+**Tests.** `DiscardedLogStartTest`, and `RollbackTest.lowersTheStartAndBackfillsTheDeletedOffsets` with power losses. The simulator's forced elections lose no data, and the models were not extended.
+On real processes, a consumer read 1,000 records after the election and 500 after each of two handovers. With the fix it read 1,000 each time.

@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Removes committed records at random positions: in memory, in a running flush, in a compressed block or in a hole. */
+/** Removes and restores committed records at random positions: in memory, in a running flush, in a compressed block or in a hole. */
 final class RollbackTest {
     private SimulatedStorage storage;
     private RandomGenerator random;
@@ -26,10 +26,7 @@ final class RollbackTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void keepsThePrefixAndReusesTheOffsets(long seed) {
-        storage = new SimulatedStorage(seed).startDirectory();
-        random = storage.scheduler.createRandom();
-        ranges = new ModelledRanges(random);
-        storage.createLog(0);
+        startStorage(seed);
         for (int round = 0; round < 12; round++) {
             PartitionLog log = storage.findLog(0);
             log.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 30_000, Long.MAX_VALUE));
@@ -51,6 +48,56 @@ final class RollbackTest {
             }
             checkContent(storage.findLog(0));
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void lowersTheStartAndBackfillsTheDeletedOffsets(long seed) {
+        startStorage(seed);
+        for (int round = 0; round < 12; round++) {
+            PartitionLog log = storage.findLog(0);
+            log.setConfig(new LogConfig(LogConfig.UNLIMITED, LogConfig.UNLIMITED, 30_000, Long.MAX_VALUE));
+            appendBatches(log);
+            LogOutline outline = log.createOutline();
+            List<TestBatch> deleted =
+                    model.batches().subList(0, random.nextInt(model.batches().size()) + 1);
+            if (random.nextBoolean()) {
+                deleted = model.batches().subList(0, Math.max(1, model.batches().size() - random.nextInt(10)));
+            }
+            long retainedOffset = deleted.getLast().getEndOffset();
+            log.advanceStartOffset(retainedOffset, () -> {});
+            log = restartAtRandom(log);
+
+            log.lowerStartOffset(outline, retainedOffset);
+
+            appendBatches(log);
+            log = restartAtRandom(log);
+            assertThat(log.getStartOffset()).isZero();
+            assertThat(log.getRanges().listAbsentRanges().getFirst().range())
+                    .isEqualTo(new OffsetRange(0, retainedOffset));
+            storage.repairRange(log, deleted);
+            log = restartAtRandom(log);
+            assertThat(log.getRanges().listAbsentRanges())
+                    .noneMatch(absent -> absent.range().startOffset() < retainedOffset);
+            checkContent(log);
+        }
+    }
+
+    private void startStorage(long seed) {
+        storage = new SimulatedStorage(seed).startDirectory();
+        random = storage.scheduler.createRandom();
+        ranges = new ModelledRanges(random);
+        storage.createLog(0);
+    }
+
+    private PartitionLog restartAtRandom(PartitionLog log) {
+        if (random.nextInt(3) == 0) {
+            log.appendMarker(++lastEpoch);
+            model = model.withMarker(lastEpoch);
+            storage.waitUntilDurable(log);
+            storage.restartAfterPowerLoss();
+        }
+        return storage.findLog(0);
     }
 
     private void appendBatches(PartitionLog log) {

@@ -12,6 +12,7 @@ import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
 import io.runflat.storage.HeldRange;
+import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.OffsetRange;
@@ -192,6 +193,20 @@ public final class Follower {
         log.skipTo(snapshot, absentBytes, startOffset);
         replica.notifyListeners();
         onAbsentRange.run();
+    }
+
+    /** Precedes the marker of the forced election in the WAL, so no admitted replica has a log start of the discarded history. */
+    void onLogOutline(LogOutline leaderLog) {
+        if (!replica.hasMissedForcedElection() || !LogStartRestoration.isDue(log, leaderLog)) {
+            return;
+        }
+        if (LogStartRestoration.tryLowerStart(log, leaderLog)) {
+            LOG.info("Replica {} starts at offset {} again after a forced election", replica, leaderLog.startOffset());
+            onAbsentRange.run();
+        } else {
+            unsubscribe();
+            subscribeLater();
+        }
     }
 
     /** Truncates by epoch history, never by the high watermark, and lets the leader check the new log end. */

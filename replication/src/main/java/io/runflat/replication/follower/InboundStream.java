@@ -4,6 +4,7 @@ import static io.runflat.common.Checks.checkFormat;
 import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
@@ -87,8 +88,18 @@ final class InboundStream {
         if (!accepted) {
             accepted = true;
             requestReport(false);
+            reportOwnLogStart();
         }
         follower.onData(this, epoch, highWatermark, batches, index, length);
+    }
+
+    /** The leader adopts a start that {@link LogStartRestoration} has kept. A leader of an earlier release lowers none. */
+    private void reportOwnLogStart() {
+        if (replica.getInfo().forcedElectionEpoch() >= 0
+                && replica.getLog().getStartOffset() > 0
+                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS) {
+            onLogStart(replica.getLog().getStartOffset());
+        }
     }
 
     /** Returns whether the leader has confirmed that the high watermark covers every commit before {@code timeNanos}. Otherwise asks it to. */

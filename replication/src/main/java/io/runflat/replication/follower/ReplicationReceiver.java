@@ -14,6 +14,7 @@ import io.runflat.replication.state.AwaitedRetries;
 import io.runflat.replication.state.CoalescedTask;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.SnapshotPiece;
@@ -246,6 +247,14 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {
             stream.onLogStart(startOffset);
+        }
+    }
+
+    @Override
+    public void onLogOutline(long streamId, LogOutline outline) {
+        InboundStream stream = findReceivingStream(streamId);
+        if (stream != null) {
+            stream.getFollower().onLogOutline(outline);
         }
     }
 

@@ -203,6 +203,16 @@ public final class Leader implements OutboundStream.Listener {
         return logStart.getCommittedOffset();
     }
 
+    /** After a forced election, a follower may report a start above this log's. */
+    private void adoptFollowerLogStart() {
+        for (ReplicaProgress member : replicaSet.getReplicas()) {
+            long offset = Math.min(member.durableStartOffset, log.getCommittedOffset());
+            if (offset > log.getStartOffset()) {
+                changeLogStart(offset, 0, null);
+            }
+        }
+    }
+
     private void trackLogStart() {
         if (logStart.hasUntrackedChange()) {
             changeLogStart(log.getStartOffset(), 0, null);
@@ -219,6 +229,7 @@ public final class Leader implements OutboundStream.Listener {
     @Override
     public void onLogStartDurable(ReplicaProgress member, long startOffset) {
         member.durableStartOffset = Math.max(member.durableStartOffset, startOffset);
+        adoptFollowerLogStart();
         logStart.commitChanges();
         if (!member.isRequired()) {
             onFollowerReport(member);
@@ -319,6 +330,7 @@ public final class Leader implements OutboundStream.Listener {
         if (!markerCommitted && log.getCommittedOffset() >= highWatermark) {
             markerCommitted = true;
             logStart.onMarkerCommitted();
+            adoptFollowerLogStart();
             replica.notifyListeners();
         }
         if (isHigher) {

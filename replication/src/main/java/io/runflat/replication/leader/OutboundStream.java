@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.Subscription;
@@ -202,6 +203,9 @@ final class OutboundStream implements ReplicationSender.Stream {
             if (!checkPosition(message)) {
                 return;
             }
+            if (needsLogOutline()) {
+                LeaderMessages.writeLogOutline(message, id, log.createOutline());
+            }
             // Before any data, so that a follower with stale ranges never reports that it is complete.
             LogRanges ranges = log.getRanges();
             if (replica.getTopic().config().isCompacted() || ranges.getCompactedEndOffset() > 0) {
@@ -237,6 +241,12 @@ final class OutboundStream implements ReplicationSender.Stream {
             detachFromSender();
         }
         return !closed;
+    }
+
+    private boolean needsLogOutline() {
+        return snapshotSender == null
+                && sentEpoch < replica.getInfo().forcedElectionEpoch()
+                && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS;
     }
 
     /** Writes the next piece of a snapshot. Returns whether the stream can continue with the log. */

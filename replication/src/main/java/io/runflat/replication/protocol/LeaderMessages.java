@@ -1,8 +1,10 @@
 package io.runflat.replication.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
+import io.runflat.storage.LogOutline;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.SnapshotPiece;
 import io.runflat.storage.file.FormatVersion;
@@ -28,6 +30,7 @@ public final class LeaderMessages {
     private static final byte RETRY_REMOVED = 21;
     private static final byte RETRIES_CLEARED = 22;
     private static final byte CONFIRMATION = 23;
+    private static final byte LOG_OUTLINE = 24;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -45,6 +48,9 @@ public final class LeaderMessages {
         void onSkip(long streamId, long absentBytes, long startOffset);
 
         void onLogStart(long streamId, long startOffset);
+
+        /** Since version 3. Precedes all data and snapshots if the subscription's position is from before a forced election. */
+        void onLogOutline(long streamId, LogOutline outline);
 
         /** Since version 2. No replica has the next offsets, which are in the epoch of the last data entry. */
         void onLostRange(long streamId, LostRange lost);
@@ -117,6 +123,13 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
 
+    public static void writeLogOutline(ByteBuf message, long streamId, LogOutline outline) {
+        ByteBuf content = outline.writeTo(Unpooled.buffer());
+        Fields.writeEntryHeader(message, LOG_OUTLINE, streamId)
+                .writeInt(content.readableBytes())
+                .writeBytes(content);
+    }
+
     public static void writeCompactionOffsets(ByteBuf message, long streamId, long purgeOffset, long cleanOffset) {
         Fields.writeEntryHeader(message, COMPACTION_OFFSETS, streamId)
                 .writeLong(purgeOffset)
@@ -165,6 +178,8 @@ public final class LeaderMessages {
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
                 case LOST_RANGE -> handler.onLostRange(streamId, LostRange.readFrom(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
+                case LOG_OUTLINE ->
+                    handler.onLogOutline(streamId, LogOutline.readFrom(message.readSlice(Fields.readLength(message))));
                 case COMPACTION_OFFSETS ->
                     handler.onCompactionOffsets(streamId, Fields.readLong(message), Fields.readLong(message));
                 case AWAITED_RETRY -> handler.onAwaitedRetry(streamId, AwaitedRetry.readFrom(message));

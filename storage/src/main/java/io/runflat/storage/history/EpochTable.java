@@ -80,6 +80,19 @@ public final class EpochTable implements EpochHistory {
         replaceMarkers(extended);
     }
 
+    /** Restores the removed markers from those of a log that continues this one. */
+    public void prependMarkers(List<LogPosition> sourceMarkers) {
+        // The first marker is replaced too, because a snapshot may have put it at the log start.
+        int firstEpoch =
+                markers.isEmpty() ? LogPosition.NO_EPOCH : markers.getFirst().epoch();
+        List<LogPosition> extended = new ArrayList<>(sourceMarkers);
+        extended.removeIf(marker -> marker.epoch() > firstEpoch);
+        int lastSourceEpoch =
+                extended.isEmpty() ? LogPosition.NO_EPOCH : extended.getLast().epoch();
+        markers.stream().filter(marker -> marker.epoch() > lastSourceEpoch).forEach(extended::add);
+        replaceMarkers(extended);
+    }
+
     public void removeEpochsAbove(int epoch) {
         replaceMarkers(markers.subList(0, countLeadingMarkers(marker -> marker.epoch() <= epoch)));
     }

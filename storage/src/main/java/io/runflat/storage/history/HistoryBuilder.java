@@ -1,9 +1,8 @@
 package io.runflat.storage.history;
 
-import static io.runflat.common.Checks.checkFormat;
-
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
+import io.runflat.storage.MarkerCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,16 +20,7 @@ public final class HistoryBuilder {
         if (!input.isReadable()) {
             return this;
         }
-        for (int count = ElementCounts.readCount(input, HistoryImage.MARKER_BYTES); count > 0; count--) {
-            LogPosition previous = getLastMarker();
-            LogPosition marker = new LogPosition(input.readInt(), input.readLong());
-            checkFormat(
-                    marker.epoch() > previous.epoch() && marker.offset() >= previous.offset(),
-                    "Epoch markers are not ascending: previous=%s, marker=%s",
-                    previous,
-                    marker);
-            markers.add(marker);
-        }
+        MarkerCodec.readMarkers(input, markers);
         producers.decodePiece(input, formatVersion, nowMs);
         return this;
     }

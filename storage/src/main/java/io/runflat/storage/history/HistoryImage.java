@@ -3,6 +3,7 @@ package io.runflat.storage.history;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.LogPosition;
+import io.runflat.storage.MarkerCodec;
 import io.runflat.storage.file.FormatVersion;
 import java.util.List;
 
@@ -12,8 +13,6 @@ import java.util.List;
  * <p>It is encoded in pieces of at most 320 KiB. Each has a count and as many markers, and then a count and as many rows.
  */
 public record HistoryImage(List<LogPosition> markers, ProducerRows producers) {
-    static final int MARKER_BYTES = Integer.BYTES + Long.BYTES;
-
     private static final int MAX_MARKERS_PER_PIECE = 4096;
     private static final int VERSION_1_ROW_BYTES = 104;
 
@@ -24,7 +23,8 @@ public record HistoryImage(List<LogPosition> markers, ProducerRows producers) {
 
     public ByteBuf encodePiece(int pieceIndex) {
         int startIndex = Math.clamp((long) pieceIndex * MAX_MARKERS_PER_PIECE, 0, markers.size());
-        ByteBuf output = encodeMarkers(
+        ByteBuf output = MarkerCodec.writeMarkers(
+                Unpooled.buffer(),
                 markers.subList(startIndex, Math.min(startIndex + MAX_MARKERS_PER_PIECE, markers.size())));
         if (pieceIndex < producers.getPieceCount()) {
             producers.encodePiece(pieceIndex, output, FormatVersion.CURRENT);
@@ -37,20 +37,15 @@ public record HistoryImage(List<LogPosition> markers, ProducerRows producers) {
     /** Also an estimate of the heap that this image retains. */
     public long getVersion1SizeBytes() {
         return 2 * Integer.BYTES
-                + (long) markers.size() * MARKER_BYTES
+                + (long) markers.size() * MarkerCodec.MARKER_BYTES
                 + (long) producers.getRowCount() * VERSION_1_ROW_BYTES;
     }
 
     /** Format version 1 has the whole history in one piece. */
     public ByteBuf encodeVersion1() {
-        ByteBuf output = encodeMarkers(markers).capacity(Math.toIntExact(getVersion1SizeBytes()));
+        ByteBuf output =
+                MarkerCodec.writeMarkers(Unpooled.buffer(), markers).capacity(Math.toIntExact(getVersion1SizeBytes()));
         producers.encodeVersion1(output);
-        return output;
-    }
-
-    private static ByteBuf encodeMarkers(List<LogPosition> encodedMarkers) {
-        ByteBuf output = Unpooled.buffer().writeInt(encodedMarkers.size());
-        encodedMarkers.forEach(marker -> output.writeInt(marker.epoch()).writeLong(marker.offset()));
         return output;
     }
 }

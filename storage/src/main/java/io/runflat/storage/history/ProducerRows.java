@@ -3,6 +3,7 @@ package io.runflat.storage.history;
 import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
+import io.runflat.storage.ElementCounts;
 
 /**
  * An immutable copy of a {@link ProducerTable}, which any thread may encode. A piece is a row count and that many rows.

@@ -187,6 +187,19 @@ final class ExtentMap {
         return releaseSegments(listSegments(removed));
     }
 
+    /** Replaces all offsets below the end of {@code hole}. The caller deletes what a running flush writes, unless it is in use. */
+    List<Segment> replacePrefix(Extent hole) {
+        flushTarget = null;
+        appendableSegment = null;
+        List<Extent> replaced = listExtents(0, hole.endOffset());
+        for (Extent extent : replaced) {
+            removeExtent(extent);
+            putExtent(new Extent(extent.segment(), hole.endOffset(), extent.endOffset(), extent.firstEntry()));
+        }
+        putExtent(hole);
+        return releaseSegments(listSegments(replaced));
+    }
+
     /** Removes the offsets at or above {@code offset}. The caller deletes what a running flush writes, unless it is in use. */
     List<Segment> removeFrom(long offset) {
         flushTarget = null;

@@ -7,6 +7,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
+import io.runflat.storage.LogOutline;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.file.FormatVersion;
 import io.runflat.storage.memory.BatchRun;
@@ -112,6 +113,8 @@ public final class LogReplayer {
                 log.advanceStartOffset(payload.readLong(), payload.readLong());
                 log.removeSegmentsBelowStart();
             }
+            case LOWER_START ->
+                log.lowerStartOffset(payload.readLong(), payload.readLong(), LogOutline.readFrom(payload));
             case SNAPSHOT_PIECE -> {
                 int pieceFormatVersion = payload.readByte();
                 log.addSnapshotPiece(payload.readBoolean(), payload, pieceFormatVersion, nowMs);

@@ -8,6 +8,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.OffsetRange;
@@ -46,10 +47,10 @@ public final class LogState {
     /** The version of the last WAL entry. */
     long version;
 
-    /** Changes when committed data is discarded, which voids the writes in flight. */
+    /** Changes when committed data is discarded or the start offset falls, which voids the writes in flight. */
     private int generation;
 
-    /** Rises whenever the start offset rises or a range is replaced. */
+    /** Rises whenever the start offset changes or a range is replaced. */
     private long removalCount;
 
     /** The pieces of a snapshot so far. Appending to the log abandons them. */
@@ -91,7 +92,10 @@ public final class LogState {
     @Nullable
     Chunk findTailChunk(long offset) {
         Extent extent = offset < extents.getCompactedEndOffset() ? extents.findExtent(offset) : null;
-        return extent != null && extent.segment().compaction().isCompacted() ? null : tail.findChunk(offset);
+        return extent != null
+                        && (!extent.isHeld() || extent.segment().compaction().isCompacted())
+                ? null
+                : tail.findChunk(offset);
     }
 
     /** Counts each offset once, although replay also puts deleted and replaced batches into the tail. */
@@ -269,6 +273,26 @@ public final class LogState {
         }
         epochs.removeEpochsEndingBelow(firstBatchOffset);
         integrity.removeDamage(0, firstBatchOffset);
+    }
+
+    /** See {@link io.runflat.storage.PartitionLog#lowerStartOffset}. Returns the unused segments. */
+    List<Segment> lowerStartOffset(long retainedOffset, long absentBytes, LogOutline source) {
+        checkState(
+                source.startOffset() < startOffset && retainedOffset <= tail.getCommittedOffset(),
+                "Start offset does not fall, or retained offset is not committed: newStartOffset=%s, retainedOffset=%s",
+                source.startOffset(),
+                retainedOffset);
+        generation++;
+        removalCount++;
+        epochs.prependMarkers(source.markers());
+        startOffset = source.startOffset();
+        // Replay may have found a higher first batch, and deleted the segment before it.
+        long holeEndOffset = Math.max(retainedOffset, firstBatchOffset);
+        firstBatchOffset = Math.min(source.firstBatchOffset(), holeEndOffset);
+        integrity.removeDamage(0, holeEndOffset);
+        OffsetRange range = new OffsetRange(firstBatchOffset, holeEndOffset);
+        return extents.replacePrefix(
+                Extent.coverSegment(Segment.createHole(partitionId, range, absentBytes, Long.MAX_VALUE)));
     }
 
     /** Sets the offsets of a new log from its image. */

@@ -189,7 +189,7 @@ final class RangeTracker implements LogRanges {
         log.notifyListener(PartitionLog.Listener::onDurableAdvanced);
     }
 
-    private long findFirstAbsentOffset() {
+    long findFirstAbsentOffset() {
         List<AbsentRange> ranges = listAbsentRanges();
         return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().range().startOffset();
     }

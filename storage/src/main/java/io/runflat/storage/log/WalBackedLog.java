@@ -13,6 +13,7 @@ import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.LogDamage;
+import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
@@ -210,6 +211,21 @@ final class WalBackedLog implements PartitionLog {
     public void advanceStartOffset(long offset, Runnable onDurable) {
         ranges.raiseStartOffset(offset);
         shard.submitter.submitBarrier(onDurable);
+    }
+
+    @Override
+    public void lowerStartOffset(LogOutline source, long retainedOffset) {
+        core.lowerStartOffset(source, retainedOffset);
+        coldReader.removeWindows(0, Long.MAX_VALUE);
+    }
+
+    @Override
+    public LogOutline createOutline() {
+        return new LogOutline(
+                getStartOffset(),
+                state.getFirstBatchOffset(),
+                Math.min(ranges.findFirstAbsentOffset(), getEndOffset()),
+                state.epochs.listMarkers(Long.MAX_VALUE));
     }
 
     @Override

@@ -35,7 +35,9 @@ public record EntryHeader(Type type, long logId, long version, long committedOff
         SKIP,
         LOST_RANGE,
         /** Names a synced segment that replaces its offsets. */
-        REPLACE
+        REPLACE,
+        /** Since format version 3. Lowers the start offset, and leaves the offsets up to the retained data absent. */
+        LOWER_START
     }
 
     /** Leaves {@code input} at the payload length. */

@@ -1,14 +1,14 @@
-package io.runflat.storage.history;
+package io.runflat.storage;
 
 import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 
-final class ElementCounts {
+public final class ElementCounts {
     private ElementCounts() {}
 
     /** Reads a count and checks that as many elements of {@code elementBytes} follow. */
-    static int readCount(ByteBuf input, int elementBytes) {
+    public static int readCount(ByteBuf input, int elementBytes) {
         int count = input.isReadable(Integer.BYTES) ? input.readInt() : -1;
         checkFormat(
                 count >= 0 && count <= input.readableBytes() / elementBytes,
