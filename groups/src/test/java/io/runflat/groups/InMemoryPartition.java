@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
@@ -23,6 +24,7 @@ public abstract class InMemoryPartition implements Partition {
     public final List<Runnable> listeners = new ArrayList<>();
     public ReadStatus readStatus = ReadStatus.OK;
     public OffsetRange lostRange;
+    public DirectoryId directoryId = DirectoryId.NONE;
     public boolean markerCommitted = true;
     public boolean leadershipConfirmed = true;
 
@@ -130,6 +132,11 @@ public abstract class InMemoryPartition implements Partition {
     @Override
     public PartitionId getId() {
         return id;
+    }
+
+    @Override
+    public DirectoryId getDirectoryId() {
+        return directoryId;
     }
 
     @Override

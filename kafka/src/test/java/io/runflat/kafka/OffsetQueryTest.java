@@ -3,6 +3,8 @@ package io.runflat.kafka;
 import static io.runflat.kafka.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryId;
+import io.runflat.kafka.network.ClientMemory;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
 import java.util.List;
@@ -152,6 +154,54 @@ class OffsetQueryTest {
                         .getFirst()
                         .offset())
                 .containsOnly(1L);
+    }
+
+    @Test
+    void stalledDirectoryDelaysNoLookupInAnother() {
+        TopicInfo other = broker.createTopic("other", 64);
+        stallLookups(other);
+
+        assertThat(listOffset(5, 11).errorCode()).isZero();
+        broker.scheduler.runForMs(11_000);
+        assertThat(broker.getUsedBytes(ClientMemory.Pool.LOOKUPS)).isZero();
+        resumeLookups(other);
+    }
+
+    @Test
+    void stalledLookupsFailWhenTheLeadershipMoves() {
+        TopicInfo other = broker.createTopic("other", 64);
+        TestClient otherClient = stallLookups(other);
+
+        for (int index = 0; index < 64; index++) {
+            broker.setLeader(other, index, 2, TestBroker.LEADER_EPOCH + 1);
+        }
+
+        assertThat(otherClient
+                        .receiveResponse(ListOffsetsResponseData.class)
+                        .topics()
+                        .getFirst()
+                        .partitions())
+                .allMatch(result -> result.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code());
+        resumeLookups(other);
+    }
+
+    private TestClient stallLookups(TopicInfo stalledTopic) {
+        var topicData = new ListOffsetsRequestData.ListOffsetsTopic().setName(stalledTopic.name());
+        for (int index = 0; index < stalledTopic.partitions().size(); index++) {
+            broker.getPartition(stalledTopic, index).directoryId = new DirectoryId(2);
+            broker.getPartition(stalledTopic, index).lookupsStalled = true;
+            topicData.partitions().add(new ListOffsetsRequestData.ListOffsetsPartition().setPartitionIndex(index));
+        }
+        TestClient otherClient = broker.connectClient();
+        otherClient.sendRequest(new ListOffsetsRequestData().setTopics(List.of(topicData)), 7);
+        broker.scheduler.runForMs(100);
+        return otherClient;
+    }
+
+    private void resumeLookups(TopicInfo stalledTopic) {
+        for (int index = 0; index < stalledTopic.partitions().size(); index++) {
+            broker.getPartition(stalledTopic, index).stalledLookups.forEach(Runnable::run);
+        }
     }
 
     @Test

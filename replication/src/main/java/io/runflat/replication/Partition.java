@@ -2,6 +2,7 @@ package io.runflat.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicInfo;
@@ -18,6 +19,8 @@ public interface Partition {
     long UNKNOWN_OFFSET = -1;
 
     PartitionId getId();
+
+    DirectoryId getDirectoryId();
 
     TopicInfo getTopic();
 

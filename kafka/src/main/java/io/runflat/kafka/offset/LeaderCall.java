@@ -26,6 +26,7 @@ final class LeaderCall {
     private final Consumer<Errors> errorSink;
     private final Runnable onComplete;
     private final long startNanos;
+    private Runnable completionListener = () -> {};
     private int retryCount;
     private boolean complete;
 
@@ -59,6 +60,11 @@ final class LeaderCall {
 
     boolean isComplete() {
         return complete;
+    }
+
+    /** Replaces the previous listener. */
+    void setCompletionListener(Runnable listener) {
+        completionListener = listener;
     }
 
     void startAttempt() {
@@ -97,6 +103,7 @@ final class LeaderCall {
     void completeWithResult(Runnable writeResult) {
         if (!complete) {
             complete = true;
+            completionListener.run();
             writeResult.run();
             onComplete.run();
         }

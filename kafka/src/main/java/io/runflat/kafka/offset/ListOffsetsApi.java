@@ -1,5 +1,7 @@
 package io.runflat.kafka.offset;
 
+import io.runflat.common.DirectoryId;
+import io.runflat.common.EventLoop;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
@@ -8,8 +10,11 @@ import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.metadata.security.AclOperation;
+import io.runflat.replication.Partition;
 import io.runflat.replication.Shards;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -24,12 +29,16 @@ public final class ListOffsetsApi implements ApiFamily {
     private static final long TIMEOUT_MS = 10_000;
 
     private final Shards shards;
-    private final List<LookupQueue> lookupQueues;
+    private final MemoryBudget lookupMemory;
+
+    /** By shard index. Each map is owned by its shard. */
+    private final List<Map<DirectoryId, LookupQueue>> lookupQueues;
 
     public ListOffsetsApi(Shards shards, MemoryBudget lookupMemory) {
         this.shards = shards;
+        this.lookupMemory = lookupMemory;
         this.lookupQueues = shards.getShards().stream()
-                .map(shard -> new LookupQueue(shard.getLoop(), lookupMemory))
+                .<Map<DirectoryId, LookupQueue>>map(_ -> new HashMap<>())
                 .toList();
     }
 
@@ -68,10 +77,19 @@ public final class ListOffsetsApi implements ApiFamily {
                                         context.getVersion(),
                                         result,
                                         connection,
-                                        lookupQueues.get(leader.getId().getShardIndex(lookupQueues.size())))
+                                        getQueue(leader, call.getLoop()))
                                 .startLookup());
             }
         }
-        calls.startCalls(TIMEOUT_MS, shardIndex -> lookupQueues.get(shardIndex).removeCompleteCalls(connection));
+        calls.startCalls(
+                TIMEOUT_MS,
+                shardIndex ->
+                        lookupQueues.get(shardIndex).values().forEach(queue -> queue.removeCompleteCalls(connection)));
+    }
+
+    private LookupQueue getQueue(Partition leader, EventLoop loop) {
+        return lookupQueues
+                .get(leader.getId().getShardIndex(lookupQueues.size()))
+                .computeIfAbsent(leader.getDirectoryId(), _ -> new LookupQueue(loop, lookupMemory));
     }
 }

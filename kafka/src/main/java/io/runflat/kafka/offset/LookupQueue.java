@@ -11,7 +11,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * Admits the timestamp lookups of one shard. Each holds a copy of a batch until a worker has searched it, so few run at
+ * Admits the timestamp lookups of one shard in one directory. Each holds a copy of a batch until a worker has searched it, so few run at
  * once. Half of the turns go round robin, and half to the connection with the fewest lookups left. Small requests therefore pass,
  * and under overload some large ones complete instead of all timing out. Owned by the shard's event loop.
  */
@@ -19,8 +19,33 @@ final class LookupQueue {
     private static final int MAX_ACTIVE_COUNT = 4;
     private static final long MEMORY_RETRY_MS = 5;
 
-    /** {@code action} runs its argument once, on the loop, when it no longer holds a batch. */
-    private record Lookup(LeaderCall call, long maxBatchBytes, Consumer<Runnable> action) {}
+    /** {@code action} ends its turn, on the loop, when it no longer holds a batch. */
+    private record Lookup(LeaderCall call, long maxBatchBytes, Consumer<Turn> action) {}
+
+    /** One active lookup. Its methods are idempotent. */
+    final class Turn {
+        private long chargedBytes;
+        private boolean ended;
+
+        private Turn(long chargedBytes) {
+            this.chargedBytes = chargedBytes;
+        }
+
+        /** For a lookup whose read is pending, and whose batch will be dropped. */
+        void releaseMemory() {
+            memory.releaseBytes(chargedBytes);
+            chargedBytes = 0;
+        }
+
+        void endTurn() {
+            if (!ended) {
+                ended = true;
+                activeCount--;
+                releaseMemory();
+                scheduleStart(0);
+            }
+        }
+    }
 
     private final EventLoop loop;
     private final MemoryBudget memory;
@@ -38,7 +63,7 @@ final class LookupQueue {
     }
 
     /** {@code maxBatchBytes} is charged while the lookup is active. */
-    void addLookup(Object connection, LeaderCall call, long maxBatchBytes, Consumer<Runnable> action) {
+    void addLookup(Object connection, LeaderCall call, long maxBatchBytes, Consumer<Turn> action) {
         lookupsByConnection
                 .computeIfAbsent(connection, _ -> new ArrayDeque<>())
                 .add(new Lookup(call, maxBatchBytes, action));
@@ -83,11 +108,7 @@ final class LookupQueue {
         }
         servesShortest = !servesShortest;
         activeCount++;
-        lookup.action().accept(() -> {
-            activeCount--;
-            memory.releaseBytes(lookup.maxBatchBytes());
-            scheduleStart(0);
-        });
+        lookup.action().accept(new Turn(lookup.maxBatchBytes()));
         scheduleStart(0);
     }
 }

@@ -14,6 +14,7 @@ import io.runflat.kafka.network.ClientConnection;
 import io.runflat.kafka.record.RecordPosition;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.replication.Partition;
+import io.runflat.replication.PartitionError;
 import io.runflat.storage.BatchLookup;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -119,27 +120,59 @@ record OffsetLookup(
         if (call.isComplete()) {
             return;
         }
-        queue.addLookup(connection, call, leader.getTopic().config().maxMessageBytes(), endTurn -> {
-            Consumer<BatchLookup> callback = lookup -> {
-                if (lookup instanceof BatchLookup.Found found && !leader.isClosed()) {
-                    searchOnWorker(search, Unpooled.wrappedBuffer(found.batch()), endTurn);
-                    return;
-                }
-                endTurn.run();
-                if (leader.isClosed()) {
-                    call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
-                } else if (lookup instanceof BatchLookup.NotFound) {
-                    onNotFound.run();
-                } else {
-                    call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
-                }
-            };
-            if (leader.isClosed()) {
-                callback.accept(new BatchLookup.Failed());
+        queue.addLookup(
+                connection,
+                call,
+                leader.getTopic().config().maxMessageBytes(),
+                turn -> readBatch(query, turn, lookup -> {
+                    if (lookup instanceof BatchLookup.Found found) {
+                        searchOnWorker(search, Unpooled.wrappedBuffer(found.batch()), turn::endTurn);
+                        return;
+                    }
+                    turn.endTurn();
+                    if (lookup instanceof BatchLookup.NotFound) {
+                        onNotFound.run();
+                    } else {
+                        call.completeWithError(Errors.KAFKA_STORAGE_ERROR);
+                    }
+                }));
+    }
+
+    /**
+     * A stalled disk may never answer. A call that times out releases its memory, but keeps its turn so that reads do not
+     * accumulate. A change of leader also ends the turn, and sends the client to the new leader.
+     */
+    private void readBatch(
+            Consumer<Consumer<BatchLookup>> query, LookupQueue.Turn turn, Consumer<BatchLookup> callback) {
+        if (failIfNotLeader() || call.isComplete()) {
+            turn.endTurn();
+            return;
+        }
+        Runnable leaderListener = () -> {
+            if (failIfNotLeader()) {
+                turn.endTurn();
+            }
+        };
+        leader.addListener(leaderListener);
+        call.setCompletionListener(turn::releaseMemory);
+        query.accept(lookup -> {
+            leader.removeListener(leaderListener);
+            call.setCompletionListener(() -> {});
+            if (failIfNotLeader() || call.isComplete()) {
+                turn.endTurn();
             } else {
-                query.accept(callback);
+                callback.accept(lookup);
             }
         });
+    }
+
+    private boolean failIfNotLeader() {
+        boolean isReplaced =
+                leader.isClosed() || leader.checkLeader(Partition.ANY_EPOCH) == PartitionError.NOT_LEADER_OR_FOLLOWER;
+        if (isReplaced) {
+            call.completeWithError(Errors.NOT_LEADER_OR_FOLLOWER);
+        }
+        return isReplaced;
     }
 
     private void searchOnWorker(BatchSearch search, ByteBuf batch, Runnable endTurn) {

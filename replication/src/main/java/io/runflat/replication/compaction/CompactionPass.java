@@ -12,6 +12,7 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.repair.PeerBatchReader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.DataDirectory;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.OffsetRange;
@@ -364,7 +365,11 @@ final class CompactionPass {
         }
     }
 
-    private void finishPass(boolean isCompleted) {
+    DataDirectory getDirectory() {
+        return replica.getDirectory();
+    }
+
+    void finishPass(boolean isCompleted) {
         if (!finished) {
             finished = true;
             cancelTimeout();

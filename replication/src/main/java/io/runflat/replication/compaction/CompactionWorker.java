@@ -1,10 +1,15 @@
 package io.runflat.replication.compaction;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.storage.DataDirectory;
 import io.runflat.storage.WorkClass;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -21,6 +26,9 @@ public final class CompactionWorker {
 
     /** The logs that outgrow {@code retention.bytes} until they get their pass. */
     final AtomicInteger laggingLogCount = new AtomicInteger();
+
+    /** The directory of each log that has or awaits a turn. */
+    final Map<PartitionId, DataDirectory> dueDirectories = new ConcurrentHashMap<>();
 
     private final RecordFilter filter;
     private final int keyMapBytes;
@@ -43,6 +51,16 @@ public final class CompactionWorker {
     /** A lagging log also waits for the passes that have their turn before it, so the class applies to all of them. */
     WorkClass getWorkClass() {
         return laggingLogCount.get() > 0 ? WorkClass.NEEDED_COMPACTION : WorkClass.COMPACTION;
+    }
+
+    static boolean isResponsive(DataDirectory directory) {
+        DirectoryHealth health = directory.getHealth();
+        return health == DirectoryHealth.HEALTHY || health == DirectoryHealth.FULL;
+    }
+
+    /** Returns whether a pass in {@code directory} makes the logs of a better directory wait for its disk. */
+    boolean isBlockedBy(DataDirectory directory) {
+        return !isResponsive(directory) && dueDirectories.values().stream().anyMatch(CompactionWorker::isResponsive);
     }
 
     /** {@code onGranted} runs on {@code shardLoop}, and must lead to one call of {@link #endTurn}. */

@@ -8,6 +8,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.SlicedWork;
 import io.runflat.replication.protocol.ExpiryRequest;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.DataDirectory;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
 import io.runflat.transport.Transport;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the replicas of one shard that need a pass, and runs one pass at a time, in that order. Owned by the shard's event loop. */
 public final class ShardCompactor {
@@ -34,6 +36,10 @@ public final class ShardCompactor {
     /** A subset of {@link #dueIds}. */
     private final Set<PartitionId> laggingIds = new HashSet<>();
 
+    /** Those that have blocked the worker. They get no further pass until they are responsive. */
+    private final Set<DataDirectory> suspendedDirectories = new HashSet<>();
+
+    private @Nullable CompactionPass runningPass;
     private boolean turnRequested;
 
     public ShardCompactor(
@@ -62,6 +68,11 @@ public final class ShardCompactor {
     }
 
     private void checkLogs() {
+        suspendedDirectories.removeIf(CompactionWorker::isResponsive);
+        if (runningPass != null && worker.isBlockedBy(runningPass.getDirectory())) {
+            suspendedDirectories.add(runningPass.getDirectory());
+            runningPass.finishPass(false);
+        }
         if (checks.isIdle() && !logs.isEmpty()) {
             logs.keySet().forEach(partitionId -> checks.addStep(() -> checkLog(partitionId)));
             checks.startSteps();
@@ -70,14 +81,19 @@ public final class ShardCompactor {
 
     private void checkLog(PartitionId partitionId) {
         LogCompactor log = logs.get(partitionId);
-        if (log != null && (dueIds.contains(partitionId) || log.planPass() != null)) {
+        if (log != null && (dueIds.contains(partitionId) || planPass(log) != null)) {
             dueIds.add(partitionId);
+            worker.dueDirectories.put(partitionId, log.replica.getDirectory());
             if (CompactionPlanner.isLagging(log.replica, clock) && laggingIds.add(partitionId)) {
                 CodeProbes.recordHit("compaction.lagging");
                 worker.laggingLogCount.incrementAndGet();
             }
             requestTurn();
         }
+    }
+
+    private @Nullable CompactionPlan planPass(LogCompactor log) {
+        return suspendedDirectories.contains(log.replica.getDirectory()) ? null : log.planPass();
     }
 
     private void requestTurn() {
@@ -89,19 +105,21 @@ public final class ShardCompactor {
 
     private void startPass() {
         LogCompactor log = logs.get(dueIds.getFirst());
-        CompactionPlan plan = log == null ? null : log.planPass();
+        CompactionPlan plan = log == null ? null : planPass(log);
         if (log == null || plan == null) {
             endTurn();
             return;
         }
-        new CompactionPass(log.replica, worker, clock, transport, plan, isCompleted -> {
-                    log.recordPass(isCompleted);
-                    endTurn();
-                })
-                .mapKeys();
+        runningPass = new CompactionPass(log.replica, worker, clock, transport, plan, isCompleted -> {
+            log.recordPass(isCompleted);
+            endTurn();
+        });
+        runningPass.mapKeys();
     }
 
     private void endTurn() {
+        runningPass = null;
+        worker.dueDirectories.remove(dueIds.getFirst());
         if (laggingIds.remove(dueIds.removeFirst())) {
             worker.laggingLogCount.decrementAndGet();
         }

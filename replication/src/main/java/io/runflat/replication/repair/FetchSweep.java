@@ -16,8 +16,12 @@ final class FetchSweep {
     private final ReplicaState replica;
     private final FetchPlan plan;
     private final Supplier<RangeFetchScheduler.StepQueue> queueSource;
+    private final RangeFetchScheduler.StepQueue degradedQueue;
     private final RangePeers peers;
     private final LongConsumer onSweepCopied;
+
+    /** The queue of the submitted or running fetch. */
+    private RangeFetchScheduler.StepQueue queue;
 
     private @Nullable RangeFetch fetch;
     private @Nullable ScheduledTask nextSweep;
@@ -31,11 +35,14 @@ final class FetchSweep {
             ReplicaState replica,
             FetchPlan plan,
             Supplier<RangeFetchScheduler.StepQueue> queueSource,
+            RangeFetchScheduler.StepQueue degradedQueue,
             RangePeers peers,
             LongConsumer onSweepCopied) {
         this.replica = replica;
         this.plan = plan;
         this.queueSource = queueSource;
+        this.degradedQueue = degradedQueue;
+        this.queue = degradedQueue;
         this.peers = peers;
         this.onSweepCopied = onSweepCopied;
     }
@@ -59,6 +66,10 @@ final class FetchSweep {
     }
 
     void onBrokersChanged() {
+        if (fetch != null && blocksOtherDirectories()) {
+            queue.transferStep(degradedQueue);
+            queue = degradedQueue;
+        }
         peers.checkConnectedPeer();
     }
 
@@ -82,24 +93,37 @@ final class FetchSweep {
         }
     }
 
-    private void submitFetch() {
-        RangeFetchScheduler.StepQueue queue = queueSource.get();
-        queue.submitStep(() -> startFetch(queue));
+    private boolean isDegraded() {
+        return replica.getDirectory().getHealth() == DirectoryHealth.DEGRADED;
     }
 
-    private void startFetch(RangeFetchScheduler.StepQueue queue) {
+    private boolean blocksOtherDirectories() {
+        return isDegraded() && !queue.equals(degradedQueue);
+    }
+
+    private void submitFetch() {
+        queue = isDegraded() ? degradedQueue : queueSource.get();
+        queue.submitStep(this::startFetch);
+    }
+
+    private void startFetch() {
+        if (blocksOtherDirectories()) {
+            queue.completeStep();
+            submitFetch();
+            return;
+        }
         RangeFetch.Target target =
                 stopped || replica.getDirectory().getHealth() == DirectoryHealth.FAILED ? null : plan.chooseTarget();
         if (target == null) {
             queue.completeStep();
             finishSweep();
         } else {
-            fetch = new RangeFetch(replica, peers, plan, target, result -> completeFetch(queue, result));
+            fetch = new RangeFetch(replica, peers, plan, target, this::completeFetch);
             fetch.continueFetch();
         }
     }
 
-    private void completeFetch(RangeFetchScheduler.StepQueue queue, RangeFetch.Result result) {
+    private void completeFetch(RangeFetch.Result result) {
         fetch = null;
         if (result.copiedBytes() > 0) {
             CodeProbes.recordHit("replication.range_fetched");
@@ -107,8 +131,8 @@ final class FetchSweep {
             backoffMs = MIN_BACKOFF_MS;
         }
         plan.recordResult(result);
-        submitFetch();
         queue.completeStep();
+        submitFetch();
     }
 
     private void finishSweep() {

@@ -11,6 +11,7 @@ public final class RangeFetchScheduler {
     private static final int MAX_RUNNING_BACKFILLS = 4;
     private static final int MAX_RUNNING_READER_FETCHES = 2;
     private static final int MAX_RUNNING_LOG_START_POLLS = 2;
+    private static final int MAX_RUNNING_DEGRADED_FETCHES = 2;
 
     /** Runs steps in submission order. */
     static final class StepQueue {
@@ -28,6 +29,12 @@ public final class RangeFetchScheduler {
         void submitStep(Runnable step) {
             queuedSteps.add(step);
             startSteps();
+        }
+
+        /** Counts a running step in {@code target} instead, even above its limit. */
+        void transferStep(StepQueue target) {
+            target.runningCount++;
+            completeStep();
         }
 
         void completeStep() {
@@ -50,6 +57,9 @@ public final class RangeFetchScheduler {
     final StepQueue readerFetches;
     final StepQueue logStartPolls;
 
+    /** The fetches of any kind that write to a degraded directory, for which the others must not wait. */
+    final StepQueue degradedFetches;
+
     public RangeFetchScheduler(EventLoop loop, Transport transport) {
         this.transport = transport;
         this.repairs = new StepQueue(loop, MAX_RUNNING_REPAIRS);
@@ -57,5 +67,6 @@ public final class RangeFetchScheduler {
         this.throttledBackfills = new StepQueue(loop, MAX_RUNNING_BACKFILLS);
         this.readerFetches = new StepQueue(loop, MAX_RUNNING_READER_FETCHES);
         this.logStartPolls = new StepQueue(loop, MAX_RUNNING_LOG_START_POLLS);
+        this.degradedFetches = new StepQueue(loop, MAX_RUNNING_DEGRADED_FETCHES);
     }
 }

@@ -27,18 +27,21 @@ public final class RangeFetcher {
                 replica,
                 new RepairPlan(replica.getLog()),
                 () -> scheduler.repairs,
+                scheduler.degradedFetches,
                 new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
                 sizeBytes -> LOG.warn("Repaired {} with {} bytes from its peers", replica, sizeBytes));
         this.backfill = new FetchSweep(
                 replica,
                 new BackfillPlan(replica),
                 () -> replica.isThrottled() ? scheduler.throttledBackfills : scheduler.backfills,
+                scheduler.degradedFetches,
                 new RangePeers(replica, scheduler.transport, BACKFILL_TIMEOUT_MS),
                 sizeBytes -> LOG.debug("Backfilled {} with {} bytes from its peers", replica, sizeBytes));
         this.readerFetch = new FetchSweep(
                 replica,
                 readerPlan,
                 () -> scheduler.readerFetches,
+                scheduler.degradedFetches,
                 new RangePeers(replica, scheduler.transport, REPAIR_TIMEOUT_MS),
                 _ -> CodeProbes.recordHit("replication.fetched_for_reader"));
     }

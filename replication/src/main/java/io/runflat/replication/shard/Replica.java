@@ -2,6 +2,7 @@ package io.runflat.replication.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.PartitionInfo;
@@ -208,6 +209,11 @@ final class Replica implements Partition, PartitionLog.Listener {
     @Override
     public TopicInfo getTopic() {
         return state.getTopic();
+    }
+
+    @Override
+    public DirectoryId getDirectoryId() {
+        return state.getDirectory().getId();
     }
 
     @Override
