@@ -46,7 +46,6 @@ final class GroupCoordinator {
     private final GroupMemory memory;
     private final Shard shard;
     private final BooleanSupplier hasLease;
-    private final Runnable onResigned;
     private final EventLoop loop;
     private final Partition partition;
     private final RandomGenerator random;
@@ -69,7 +68,6 @@ final class GroupCoordinator {
             GroupMemory memory,
             Shard shard,
             BooleanSupplier hasLease,
-            Runnable onResigned,
             Partition partition,
             ClusterClock clock,
             RandomGenerator random) {
@@ -77,7 +75,6 @@ final class GroupCoordinator {
         this.memory = memory;
         this.shard = shard;
         this.hasLease = hasLease;
-        this.onResigned = onResigned;
         this.loop = shard.getLoop();
         this.partition = partition;
         this.random = random;
@@ -200,7 +197,6 @@ final class GroupCoordinator {
     private boolean refreshState() {
         if (wasLeader && !isLeader()) {
             hasResigned = true;
-            onResigned.run();
         } else if (hasResigned && !wasLeader && isLeader()) {
             lateCommits.recordReelection();
         }

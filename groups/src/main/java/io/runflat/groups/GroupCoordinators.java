@@ -3,9 +3,9 @@ package io.runflat.groups;
 import io.runflat.common.ClusterClock;
 import io.runflat.common.PartitionId;
 import io.runflat.controller.client.ControllerChannel;
-import io.runflat.controller.client.MetadataListener;
 import io.runflat.groups.LateCommitFilter.Write;
 import io.runflat.groups.LateCommitFilter.WriteKind;
+import io.runflat.groups.listing.GroupLister;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.groups.model.CommitRequest;
 import io.runflat.groups.model.CoordinatorLookup;
@@ -19,22 +19,22 @@ import io.runflat.groups.model.GroupPosition;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinRequest;
 import io.runflat.groups.model.JoinResult;
+import io.runflat.groups.model.ListingRequest;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.groups.model.SyncRequest;
 import io.runflat.groups.model.SyncResult;
-import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.replication.Shard;
 import io.runflat.replication.Shards;
+import io.runflat.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The broker's consumer groups. Thread-safe.
@@ -46,14 +46,15 @@ public final class GroupCoordinators {
     private final Shards shards;
     private final OffsetsTopic offsetsTopic;
     private final GroupMemory memory;
-    private final ListingCoverage coverage;
+    private final GroupLister lister;
     private final List<ShardCoordinators> coordinatorsByShard = new ArrayList<>();
 
-    private GroupCoordinators(Shards shards, OffsetsTopic offsetsTopic, GroupMemory memory, ListingCoverage coverage) {
+    private GroupCoordinators(
+            int brokerId, GroupConfig config, Shards shards, Transport transport, OffsetsTopic offsetsTopic) {
         this.shards = shards;
         this.offsetsTopic = offsetsTopic;
-        this.memory = memory;
-        this.coverage = coverage;
+        this.memory = new GroupMemory(config.memoryBytes());
+        this.lister = new GroupLister(brokerId, shards, transport, this::listPartition, config.commitTimeoutMs());
     }
 
     /**
@@ -66,33 +67,20 @@ public final class GroupCoordinators {
             GroupConfig config,
             TopicDefaults topicDefaults,
             Shards shards,
+            Transport transport,
             ControllerChannel controller,
             ClusterClock clock,
             RandomGenerator random) {
         GroupCoordinators result = new GroupCoordinators(
-                shards,
-                new OffsetsTopic(config, topicDefaults, shards, controller),
-                new GroupMemory(config.memoryBytes()),
-                new ListingCoverage(
-                        brokerId, shards.getShards().getFirst().getLoop().getClock()));
+                brokerId, config, shards, transport, new OffsetsTopic(config, topicDefaults, shards, controller));
         for (Shard shard : shards.getShards()) {
             ShardCoordinators coordinators = new ShardCoordinators(
-                    config,
-                    result.memory,
-                    shard,
-                    shards::hasLease,
-                    result.coverage::recordResignation,
-                    clock,
-                    new SplittableRandom(random.nextLong()));
+                    config, result.memory, shard, shards::hasLease, clock, new SplittableRandom(random.nextLong()));
             result.coordinatorsByShard.add(coordinators);
             shard.getLoop().execute(coordinators::start);
         }
+        result.lister.registerService();
         return result;
-    }
-
-    /** Must receive each image before the shards do. */
-    public MetadataListener getMetadataListener() {
-        return coverage;
     }
 
     /** The estimated heap that counts against {@code group.memory.bytes}. */
@@ -195,18 +183,9 @@ public final class GroupCoordinators {
                 callback);
     }
 
-    /** Fails with {@link GroupError#NOT_COORDINATOR} if a partition of the offsets topic is in no broker's listing. */
-    public void listGroups(Consumer<GroupListing> callback) {
-        collectGroups(shards.getImage(), 0, new TreeMap<>(), callback);
-    }
-
-    /**
-     * Returns whether a partition of the offsets topic may have moved between the listings that a client merges.
-     *
-     * @param firstAttemptNanos the monotonic time at which this broker read the client's first request
-     */
-    public boolean mayOmitMovedGroups(long firstAttemptNanos) {
-        return coverage.mayOmitMovedGroups(firstAttemptNanos);
+    /** Returns this broker's part of a listing of all groups. Fails unless every offsets partition has a reachable coordinator. */
+    public void listGroups(ListingRequest request, Consumer<GroupListing> callback) {
+        lister.listGroups(request, callback);
     }
 
     /**
@@ -217,27 +196,13 @@ public final class GroupCoordinators {
         return coordinatorsByShard.get(shard.getIndex()).listPositions(maxCount);
     }
 
-    private void collectGroups(
-            ClusterImage image,
-            int shardIndex,
-            Map<PartitionId, List<GroupListing.Entry>> groups,
-            Consumer<GroupListing> callback) {
-        shards.getShards()
-                .get(shardIndex)
-                .getLoop()
-                .execute(() -> coordinatorsByShard.get(shardIndex).listGroups(groups, error -> {
-                    if (error != GroupError.NONE) {
-                        callback.accept(new GroupListing(error, List.of()));
-                    } else if (shardIndex + 1 < coordinatorsByShard.size()) {
-                        collectGroups(image, shardIndex + 1, groups, callback);
-                    } else if (coverage.coversAllPartitions(image, groups.keySet())) {
-                        callback.accept(new GroupListing(
-                                GroupError.NONE,
-                                groups.values().stream().flatMap(List::stream).toList()));
-                    } else {
-                        callback.accept(new GroupListing(GroupError.NOT_COORDINATOR, List.of()));
-                    }
-                }));
+    private void listPartition(PartitionId partitionId, boolean includeGroups, Consumer<GroupListing> callback) {
+        submitPartitionRequest(
+                partitionId,
+                (leader, answer) -> answer.accept(new GroupListing(
+                        GroupError.NONE, includeGroups ? leader.groups().listGroups() : List.of())),
+                GroupListing::createFailure,
+                callback);
     }
 
     /** The empty group ID may hold offsets, which old clients commit by default, but no members. */
@@ -258,9 +223,18 @@ public final class GroupCoordinators {
             BiConsumer<Leadership, Consumer<T>> request,
             Function<GroupError, T> createFailure,
             Consumer<T> callback) {
+        submitPartitionRequest(
+                OffsetsTopic.findPartitionId(shards.getImage(), groupId), request, createFailure, callback);
+    }
+
+    private <T> void submitPartitionRequest(
+            @Nullable PartitionId partitionId,
+            BiConsumer<Leadership, Consumer<T>> request,
+            Function<GroupError, T> createFailure,
+            Consumer<T> callback) {
         long arrivalNanos = shards.getShards().getFirst().getLoop().getClock().getMonotonicNanos();
-        routeRequest(
-                groupId,
+        routeToPartition(
+                partitionId,
                 coordinator -> coordinator.answerRequest(arrivalNanos, request, createFailure, callback),
                 error -> callback.accept(createFailure.apply(error)));
     }
@@ -277,7 +251,11 @@ public final class GroupCoordinators {
     }
 
     private void routeRequest(String groupId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRefused) {
-        PartitionId partitionId = OffsetsTopic.findPartitionId(shards.getImage(), groupId);
+        routeToPartition(OffsetsTopic.findPartitionId(shards.getImage(), groupId), request, onRefused);
+    }
+
+    private void routeToPartition(
+            @Nullable PartitionId partitionId, Consumer<GroupCoordinator> request, Consumer<GroupError> onRefused) {
         if (partitionId == null) {
             refuseRequest(GroupError.NOT_COORDINATOR, onRefused);
             return;

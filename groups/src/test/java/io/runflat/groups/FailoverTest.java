@@ -77,7 +77,7 @@ class FailoverTest {
     void servesNothingBeforeMarkerIsCommitted() {
         electLeaderThatMissedTheCommitOf(5);
         assertThat(cluster.fetchFromBroker(1).error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
-        GroupListing listing = cluster.runCall(cluster.getLeader()::listGroups);
+        GroupListing listing = cluster.listGroups(1);
         assertThat(listing.error()).isEqualTo(GroupError.COORDINATOR_LOAD_IN_PROGRESS);
         log.commitAll();
         log.resumeCommits();

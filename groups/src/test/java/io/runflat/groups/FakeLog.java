@@ -42,7 +42,7 @@ final class FakeLog {
 
     PartitionInfo getInfo() {
         return new PartitionInfo(
-                List.of(),
+                List.of(0, 1, 2),
                 List.of(),
                 List.of(),
                 List.of(),

@@ -18,12 +18,15 @@ import io.runflat.groups.model.CommittedOffset;
 import io.runflat.groups.model.GroupConfig;
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupOffsets;
 import io.runflat.groups.model.ItemErrors;
+import io.runflat.groups.model.ListingRequest;
 import io.runflat.groups.model.MemberIdentity;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
@@ -32,6 +35,7 @@ import io.runflat.replication.Shards;
 import io.runflat.testkit.ControllerClocks;
 import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
+import io.runflat.testkit.network.SimulatedNetwork;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,16 +78,16 @@ public final class GroupCluster {
     private final Set<Integer> fencedIds = new HashSet<>();
     private final CommitPeriod commitPeriod = new CommitPeriod();
     private final List<Shards> shards = new ArrayList<>();
+    private final SimulatedNetwork network;
+    private int clusterVersion = ClusterVersion.LATEST;
 
     public GroupCluster(long seed) {
         scheduler = new SimulationScheduler(seed);
         log = new FakeLog(scheduler);
+        network = new SimulatedNetwork(scheduler);
         for (int count = 0; count < 3; count++) {
             addBroker();
         }
-        offsetsTopicExists = false;
-        publishImage();
-        offsetsTopicExists = true;
     }
 
     /** Starts a broker that has to load the log, and returns its ID. */
@@ -109,6 +113,7 @@ public final class GroupCluster {
                 createConfig(memoryBytes),
                 TopicDefaults.STANDARD,
                 shard,
+                network.createTransport(processes.getLast(), getEndpoint(brokerId)),
                 new FakeController(),
                 controllerClocks.startClusterClock(processes.getLast()),
                 scheduler.createRandom()));
@@ -137,7 +142,6 @@ public final class GroupCluster {
         } else {
             fencedIds.remove(brokerId);
         }
-        publishImage();
     }
 
     /** The broker's shards keep the current image. */
@@ -155,8 +159,18 @@ public final class GroupCluster {
         log.replicas.get(brokerId).close();
     }
 
-    public void publishImage() {
-        brokers.forEach(broker -> broker.getMetadataListener().applyImage(createImage(), () -> {}));
+    /** The broker's shards receive images again. */
+    public void unfreezeImage(int brokerId) {
+        frozenImages.remove(brokerId);
+    }
+
+    public void setClusterVersion(int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+    }
+
+    /** Blocks the messages of one direction. */
+    public void blockLink(int sourceId, int destinationId) {
+        network.blockLink(getEndpoint(sourceId), getEndpoint(destinationId));
     }
 
     /** Gives the topic a new ID. */
@@ -175,6 +189,10 @@ public final class GroupCluster {
     public void suspendCoordinator(int brokerId) {
         log.suspendCommits();
         log.electLeader(brokerId, 0);
+    }
+
+    public void resumeCommits() {
+        log.resumeCommits();
     }
 
     /** The batches of the offsets topic, in order. */
@@ -213,9 +231,12 @@ public final class GroupCluster {
 
     /** All commits come from one connection that stays open. */
     CommitOrigin createOrigin() {
-        long nowNanos =
-                shards.getFirst().getShards().getFirst().getLoop().getClock().getMonotonicNanos();
-        return new CommitOrigin(new RequestOrigin(nowNanos, 0, 0, 0, () -> true), commitPeriod);
+        return new CommitOrigin(createRequestOrigin(log.getInfo().leader()), commitPeriod);
+    }
+
+    /** Each broker's monotonic clock has its own origin. */
+    private RequestOrigin createRequestOrigin(int brokerId) {
+        return new RequestOrigin(processes.get(brokerId).getMonotonicNanos(), 0, 0, 0, () -> true);
     }
 
     /** Commits as a client that is not a member. */
@@ -253,8 +274,19 @@ public final class GroupCluster {
         return runCall(callback -> getLeader().describeGroup(GROUP_ID, callback));
     }
 
+    /** Lists on a new connection. */
+    GroupListing listGroups(int brokerId) {
+        ListingRequest request =
+                new ListingRequest(ListingRequest.Scope.LED_PARTITIONS, new Object(), 0, createRequestOrigin(brokerId));
+        return runCall(callback -> getBroker(brokerId).listGroups(request, callback));
+    }
+
     GroupError deleteGroup() {
         return runCall(callback -> getLeader().deleteGroup(GROUP_ID, createOrigin(), callback));
+    }
+
+    private static Endpoint getEndpoint(int brokerId) {
+        return new Endpoint("broker-" + brokerId, 9092);
     }
 
     private static GroupConfig createConfig(int memoryBytes) {
@@ -284,7 +316,7 @@ public final class GroupCluster {
         topicsByName.values().forEach(topic -> topics.put(topic.id(), topic));
         SortedMap<Integer, BrokerInfo> brokerInfos = new TreeMap<>();
         for (int id = 0; id < brokers.size(); id++) {
-            Endpoint endpoint = new Endpoint("broker-" + id, 9092);
+            Endpoint endpoint = getEndpoint(id);
             brokerInfos.put(
                     id,
                     new BrokerInfo(
@@ -300,7 +332,8 @@ public final class GroupCluster {
         }
         BrokerOverrides overrides =
                 new BrokerOverrides(new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)));
-        return new ClusterImage(1, 1, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides);
+        return new ClusterImage(
+                1, 1, brokerInfos, topics, topicsByName, SecurityImage.EMPTY, overrides, clusterVersion);
     }
 
     private final class FakeController implements ControllerChannel {

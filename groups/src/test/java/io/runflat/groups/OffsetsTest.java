@@ -253,7 +253,7 @@ class OffsetsTest {
     }
 
     private List<GroupListing.Entry> listGroups(int brokerId) {
-        GroupListing listing = cluster.runCall(cluster.getBroker(brokerId)::listGroups);
+        GroupListing listing = cluster.listGroups(brokerId);
         assertThat(listing.error()).isEqualTo(GroupError.NONE);
         return listing.groups();
     }

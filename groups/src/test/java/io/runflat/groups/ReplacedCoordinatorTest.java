@@ -43,7 +43,7 @@ class ReplacedCoordinatorTest {
         replaceCoordinator();
 
         GroupDescription description = cluster.runCall(callback -> replaced.describeGroup(GROUP_ID, callback));
-        GroupListing listing = cluster.runCall(replaced::listGroups);
+        GroupListing listing = cluster.listGroups(0);
         ItemErrors<MemberIdentity> leave =
                 cluster.runCall(callback -> replaced.leaveGroup(GROUP_ID, List.of(member.getIdentity()), callback));
 
@@ -70,6 +70,7 @@ class ReplacedCoordinatorTest {
 
     private void replaceCoordinator() {
         cluster.log.replicas.getFirst().frozen = true;
+        cluster.freezeImage(0);
         cluster.moveCoordinator(1);
     }
 }

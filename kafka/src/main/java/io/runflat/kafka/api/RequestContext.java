@@ -5,7 +5,6 @@ import io.runflat.controller.client.RequestOrigin;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.SocketAddress;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -36,8 +35,8 @@ public interface RequestContext {
 
     CommitOrigin getCommitOrigin();
 
-    /** The connection's monotonic time of the first attempt of a ListGroups request that its client retries, or {@link Long#MAX_VALUE}. */
-    AtomicLong getListingStartNanos();
+    /** Identifies the connection without retaining its state. */
+    Object getConnectionKey();
 
     /** Follows the latest ACLs, so a handler that needs consistent answers calls it once. */
     Permissions getPermissions();

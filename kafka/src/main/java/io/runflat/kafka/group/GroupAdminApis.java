@@ -8,17 +8,18 @@ import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
 import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.GroupState;
+import io.runflat.groups.model.ListingRequest;
 import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.Permissions;
 import io.runflat.kafka.api.RequestContext;
+import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.kafka.protocol.ProtocolStrings;
 import io.runflat.metadata.security.AclOperation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -41,11 +42,9 @@ final class GroupAdminApis implements ApiFamily {
     private static final int LISTING_ENTRY_BYTES = 32;
 
     private final GroupCoordinators coordinators;
-    private final SharedQuery<GroupListing> listings;
 
     GroupAdminApis(GroupCoordinators coordinators) {
         this.coordinators = coordinators;
-        this.listings = new SharedQuery<>(callback -> coordinators.listGroups(callback));
     }
 
     @Override
@@ -114,29 +113,33 @@ final class GroupAdminApis implements ApiFamily {
         return described;
     }
 
-    /**
-     * A client merges one listing from each broker, and retries only those that fail with a retriable error. The groups of a partition
-     * that has moved since the client began may be in no listing, so the result is an error that is not retried.
-     */
     private void listGroups(ListGroupsRequestData request, RequestContext context) {
-        AtomicLong listingStartNanos = context.getListingStartNanos();
-        long startNanos = listingStartNanos.accumulateAndGet(context.getOrigin().readTimeNanos(), Math::min);
-        listings.requestResult(result -> {
-            GroupListing listing = result.error() == GroupError.NONE && coordinators.mayOmitMovedGroups(startNanos)
-                    ? new GroupListing(GroupError.NOT_COORDINATOR, List.of())
-                    : result;
+        ListingRequest listingRequest = new ListingRequest(
+                selectListingScope(context.getClientSoftware()),
+                context.getConnectionKey(),
+                context.getClientId().hashCode(),
+                context.getOrigin());
+        coordinators.listGroups(listingRequest, listing -> {
             int groupCount = listing.groups().size();
             if (groupCount <= RequestContext.MAX_INLINE_ITEM_COUNT
                     || context.tryReserveHeap((long) groupCount * LISTING_ENTRY_BYTES)) {
-                if (result.error() == GroupError.NONE || result.error() == GroupError.NOT_COORDINATOR) {
-                    listingStartNanos.set(Long.MAX_VALUE);
-                }
                 context.buildResponse(groupCount, () -> createListResponse(request, context.getPermissions(), listing));
             } else {
                 context.sendResponse(
                         new ListGroupsResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
             }
         });
+    }
+
+    private static ListingRequest.Scope selectListingScope(ClientSoftware software) {
+        return switch (software) {
+            // Merges by group ID, never exposes one broker's response, and retries a broker across its restart.
+            case JAVA -> ListingRequest.Scope.REPLICATED_PARTITIONS;
+            // Keeps duplicates, and refreshes its broker list before each listing.
+            case KAFKAJS -> ListingRequest.Scope.LED_PARTITIONS;
+            // A cached broker list can lack the current coordinator.
+            case LIBRDKAFKA, KAFKA_PYTHON, OTHER -> ListingRequest.Scope.PREVIOUS_PARTITIONS;
+        };
     }
 
     /** Omits a group whose names cannot be encoded, which earlier releases accepted, so that the others stay visible. */

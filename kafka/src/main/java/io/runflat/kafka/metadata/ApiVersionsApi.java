@@ -36,6 +36,9 @@ public final class ApiVersionsApi implements ApiFamily {
 
     private void handleRequest(ApiVersionsRequestData request, InFlightRequest context, ApiRegistry registry) {
         ClientSoftware.recordName(context.getConnection().getChannel(), request.clientSoftwareName());
+        if (context.getVersion() == KAFKAJS_VERSION) {
+            ClientSoftware.recordKafkaJs(context.getConnection().getChannel());
+        }
         boolean prefersOpenConnection = context.getVersion() == KAFKAJS_VERSION
                 || ClientSoftware.getSoftware(context.getConnection().getChannel())
                         .prefersOpenConnection();

@@ -11,7 +11,6 @@ import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.Shard;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +28,7 @@ public final class ClientConnection {
     private final Executor workerFlow;
     private final ClientActivity activity = new ClientActivity();
     private final HeldBatchMemory heldBatches;
-    private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
+    private final Object connectionKey = new Object();
     private final CommitPeriod commitPeriod = new CommitPeriod();
     private final ConnectionSilence silence;
 
@@ -194,8 +193,8 @@ public final class ClientConnection {
         return commitPeriod;
     }
 
-    AtomicLong getListingStartNanos() {
-        return listingStartNanos;
+    Object getConnectionKey() {
+        return connectionKey;
     }
 
     long getSilenceStartVersion() {

@@ -13,7 +13,6 @@ import io.runflat.metadata.security.QuotaKey;
 import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -133,8 +132,8 @@ public final class InFlightRequest implements RequestContext {
     }
 
     @Override
-    public AtomicLong getListingStartNanos() {
-        return connection.getListingStartNanos();
+    public Object getConnectionKey() {
+        return connection.getConnectionKey();
     }
 
     @Override

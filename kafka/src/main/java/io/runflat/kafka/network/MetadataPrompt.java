@@ -61,7 +61,7 @@ final class MetadataPrompt {
         return switch (ClientSoftware.getSoftware(connection.getChannel())) {
             case JAVA -> hasFetched;
             case LIBRDKAFKA -> (hasFetched || hasProduced) && !connection.hasProducedWithoutAcks();
-            case KAFKA_PYTHON, OTHER -> false;
+            case KAFKA_PYTHON, KAFKAJS, OTHER -> false;
         };
     }
 

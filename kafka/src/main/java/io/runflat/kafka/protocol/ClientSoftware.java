@@ -10,6 +10,8 @@ public enum ClientSoftware {
     KAFKA_PYTHON,
     /** Including Confluent's bindings, which send their own names. */
     LIBRDKAFKA,
+    /** Has no software name, and is recognized by its version of ApiVersions, which Java clients before 2.4 send too. */
+    KAFKAJS,
     OTHER;
 
     private static final AttributeKey<ClientSoftware> KEY = AttributeKey.valueOf(ClientSoftware.class, "software");
@@ -20,8 +22,13 @@ public enum ClientSoftware {
         }
     }
 
+    public static void recordKafkaJs(Channel channel) {
+        channel.attr(KEY).compareAndSet(null, KAFKAJS);
+    }
+
     public static boolean hasName(Channel channel) {
-        return channel.attr(KEY).get() != null;
+        ClientSoftware software = channel.attr(KEY).get();
+        return software != null && software != KAFKAJS;
     }
 
     /** Thread-safe. */
@@ -32,7 +39,9 @@ public enum ClientSoftware {
     /** kafka-python sends ApiVersions only on its first connection, so its default client ID stands in for the name. */
     public static ClientSoftware getSoftware(Channel channel, String clientId) {
         ClientSoftware software = getSoftware(channel);
-        return software == OTHER && clientId.startsWith("kafka-python") ? KAFKA_PYTHON : software;
+        return (software == OTHER || software == KAFKAJS) && clientId.startsWith("kafka-python")
+                ? KAFKA_PYTHON
+                : software;
     }
 
     /**
@@ -45,7 +54,7 @@ public enum ClientSoftware {
 
     /** Returns whether the default is to retry until the delivery timeout, while other partitions continue. */
     public boolean retriesPartitionsIndependently() {
-        return this != OTHER;
+        return this != OTHER && this != KAFKAJS;
     }
 
     /**

@@ -1,71 +1,206 @@
 package io.runflat.kafka.group;
 
+import static io.runflat.groups.GroupCluster.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.groups.GroupCluster;
+import io.runflat.kafka.protocol.ClientSoftware;
+import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.PartitionInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A client merges one listing per broker. Each request here uses a new connection, and broker 0 coordinates at first. */
+/** A client concatenates one listing per broker. Brokers 0 to 2 have replicas, and broker 0 coordinates the only group at first. */
 class ListingCoverageTest {
     private final GroupCluster cluster = new GroupCluster(1);
+    private final Map<Integer, WireClient> connections = new HashMap<>();
+    private ClientSoftware software = ClientSoftware.OTHER;
 
     @BeforeEach
-    void assertInitialListingsSucceed() {
+    void createGroup() {
         cluster.runForMs(10);
-        assertListingsSucceed(0, 1, 2);
+        OffsetCommitRequestData commit = new OffsetCommitRequestData()
+                .setGroupId(GROUP_ID)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName("orders")
+                        .setPartitions(List.of(new OffsetCommitRequestPartition()))));
+        new WireClient(cluster, 0).sendRequest(commit, 9, OffsetCommitResponseData.class);
     }
 
-    /** Broker 1 answered before its election. The new process has no record of the partitions that its predecessor led. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "JAVA")
+    void listsAGroupOnceImmediatelyAfterAnUnfencingAndAMove(ClientSoftware clientSoftware) {
+        software = clientSoftware;
+        cluster.setFenced(1, true);
+        cluster.setFenced(1, false);
+        cluster.moveCoordinator(1);
+
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+        assertThat(listGroups(2, 1, 0)).containsExactly(GROUP_ID);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void listsAGroupThatMovesBetweenTwoRequests(ClientSoftware clientSoftware) {
+        software = clientSoftware;
+        List<String> groupIds = listGroups(1, 2);
+        cluster.moveCoordinator(1);
+        groupIds.addAll(listGroups(0));
+
+        assertThat(groupIds).contains(GROUP_ID);
+    }
+
+    /** The new coordinator may have answered the client's first attempt, and is not asked again. */
     @Test
-    void failsARetryOnARestartedBroker() {
+    void completesARetriedListingAfterTheCoordinatorHasMoved() {
+        cluster.suspendCoordinator(0);
+        assertThat(getListingError(0)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        cluster.resumeCommits();
         cluster.moveCoordinator(1);
         cluster.runForMs(60_000);
-        int restartedId = cluster.addBroker();
-        cluster.publishImage();
 
-        assertThat(getListingError(restartedId)).isEqualTo(Errors.NOT_COORDINATOR);
-        cluster.runForMs(10_000);
-        assertThat(getListingError(restartedId)).isEqualTo(Errors.NOT_COORDINATOR);
-        cluster.runForMs(2_100);
-        assertListingsSucceed(0, 1, 2, restartedId);
+        assertThat(listGroups(0)).containsExactly(GROUP_ID);
     }
 
+    /** The new process has no record of the partitions that its predecessor led. */
     @Test
-    void failsARetryOnABrokerThatWasFenced() {
-        cluster.setFenced(0, true);
+    void completesAJavaListingThatIsRetriedOnARestartedBroker() {
+        software = ClientSoftware.JAVA;
+        List<String> groupIds = listGroups(1, 2);
         cluster.moveCoordinator(1);
         cluster.runForMs(60_000);
-        assertListingsSucceed(1, 2);
-        assertThat(getListingError(0)).isEqualTo(Errors.NOT_COORDINATOR);
+        groupIds.addAll(listGroups(cluster.addBroker()));
 
-        cluster.setFenced(0, false);
-
-        assertThat(getListingError(0)).isEqualTo(Errors.NOT_COORDINATOR);
+        assertThat(groupIds).contains(GROUP_ID);
     }
 
-    /** The client's metadata may precede the unfencing. */
     @Test
-    void failsAfterTheCoordinatorWasUnfenced() {
+    void completesAJavaListingWhoseMetadataLacksTheCoordinator() {
+        software = ClientSoftware.JAVA;
+
+        assertThat(listGroups(1, 2)).contains(GROUP_ID);
+    }
+
+    @Test
+    void completesAJavaListingWhoseFirstRequestArrivesLongAfterAMove() {
+        software = ClientSoftware.JAVA;
+
+        assertDelayedListingIsComplete();
+    }
+
+    @Test
+    void completesADelayedListingOnAConnectionThatHasListedBefore() {
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+
+        assertDelayedListingIsComplete();
+    }
+
+    @Test
+    @ExpectedToFail(value = "delayed-listing-omits-moved-groups", withExceptions = AssertionError.class)
+    void completesAListingWhoseFirstRequestArrivesLongAfterAMove() {
+        assertDelayedListingIsComplete();
+    }
+
+    @Test
+    void listsAMovedGroupUntilTheClientQueriesItsCoordinator() {
+        assertThat(listGroups(0, 2)).containsExactly(GROUP_ID);
+        cluster.moveCoordinator(1);
+        for (int count = 0; count < 3; count++) {
+            cluster.runForMs(20_000);
+            assertThat(listGroups(0, 2)).containsExactly(GROUP_ID);
+        }
+
+        assertThat(listGroups(1, 0, 2)).containsExactly(GROUP_ID);
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+    }
+
+    /** The client removes broker 0 from its metadata during the fencing. */
+    @Test
+    void ignoresAListingThatTheCoordinatorServedBeforeItsFencing() {
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+        cluster.moveCoordinator(1);
+        assertThat(listGroups(1, 2)).containsExactly(GROUP_ID);
+        cluster.moveCoordinator(0);
+
+        assertThat(listGroups(1, 2)).containsExactly(GROUP_ID);
+    }
+
+    @Test
+    void periodicKafkaJsListingHasNoDuplicateAfterAMove() {
+        software = ClientSoftware.KAFKAJS;
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+        cluster.runForMs(3_000);
+        cluster.moveCoordinator(1);
+
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+    }
+
+    @Test
+    void listingsOfOtherClientsAndClosedConnectionsCauseNoDuplicate() {
+        getConnection(1).clientId = "monitor";
+        assertThat(listGroups(1)).isEmpty();
+        connections.clear();
+        assertThat(listGroups(1)).isEmpty();
+        getConnection(1).closeTimeNanos = Long.MIN_VALUE;
+        connections.clear();
+        cluster.moveCoordinator(1);
+
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+    }
+
+    /** Broker 0 answers before the move and broker 1 after it. */
+    @Test
+    @ExpectedToFail(value = "listing-repeats-moved-groups", withExceptions = AssertionError.class)
+    void listsAGroupOnceDuringAMove() {
+        List<String> groupIds = listGroups(0);
+        cluster.moveCoordinator(1);
+        groupIds.addAll(listGroups(1, 2));
+
+        assertThat(groupIds).containsExactly(GROUP_ID);
+    }
+
+    @Test
+    void waitsForACoordinatorThatIsAbsentFromTheClientMetadata() {
         cluster.setFenced(0, true);
-        cluster.runForMs(60_000);
-        cluster.setFenced(0, false);
+        cluster.getScheduler().scheduleMs(1_000, () -> cluster.setFenced(0, false));
+
+        assertThat(listGroups(1, 2)).containsExactly(GROUP_ID);
+    }
+
+    @Test
+    void waitsForTheImageThatElectsThisBroker() {
+        cluster.freezeImage(1);
+        cluster.blockLink(1, 0);
+        cluster.setFenced(0, true);
+        cluster.moveCoordinator(1);
+        cluster.getScheduler().scheduleMs(1_000, () -> cluster.unfreezeImage(1));
+
+        assertThat(listGroups(1, 2)).containsExactly(GROUP_ID);
+    }
+
+    /** A client with current metadata does not ask broker 0, which broker 1 still takes for the coordinator. */
+    @Test
+    void failsOnABrokerThatHasMissedTheCoordinatorsFencing() {
+        cluster.freezeImage(1);
+        cluster.setFenced(0, true);
+        cluster.suspendCoordinator(PartitionInfo.NO_BROKER);
 
         assertThat(getListingError(1)).isEqualTo(Errors.NOT_COORDINATOR);
-    }
-
-    @Test
-    void failsAFirstAttemptThatArrivesJustAfterAMove() {
-        cluster.moveCoordinator(1);
-
-        assertThat(getListingError(0)).isEqualTo(Errors.NOT_COORDINATOR);
-        cluster.runForMs(2_100);
-        assertListingsSucceed(0, 1, 2);
     }
 
     @Test
@@ -84,36 +219,56 @@ class ListingCoverageTest {
         assertThat(getListingError(0)).isEqualTo(Errors.NOT_COORDINATOR);
     }
 
-    /** Broker 1 answered before its election, and the client reaches broker 0 only later. */
     @Test
-    @ExpectedToFail(value = "delayed-listing-omits-moved-groups", withExceptions = AssertionError.class)
-    void failsAFirstAttemptThatArrivesLongAfterAMove() {
+    void failsWithARetriableErrorWhileTheCoordinatorIsUnreachable() {
+        cluster.blockLink(1, 0);
+
+        assertThat(getListingError(1)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    @Test
+    void queriesNoPeerBelowClusterVersion3() {
+        software = ClientSoftware.JAVA;
+        cluster.setClusterVersion(ClusterVersion.SLOTS);
+        cluster.blockLink(1, 0);
+
+        assertThat(listGroups(0, 1, 2)).containsExactly(GROUP_ID);
+    }
+
+    /** Broker 1 answers before its election, and the client reaches broker 0 only later. */
+    private void assertDelayedListingIsComplete() {
+        List<String> groupIds = listGroups(1, 2);
         cluster.moveCoordinator(1);
         cluster.runForMs(20_000);
+        groupIds.addAll(listGroups(0));
 
-        assertThat(getListingError(0)).isEqualTo(Errors.NOT_COORDINATOR);
+        assertThat(groupIds).contains(GROUP_ID);
     }
 
-    /** A client with current metadata does not ask broker 0, which broker 1 still takes for the coordinator. */
-    @Test
-    @ExpectedToFail(value = "outdated-image-omits-groups", withExceptions = AssertionError.class)
-    void failsOnABrokerThatHasMissedTheCoordinatorsFencing() {
-        cluster.freezeImage(1);
-        cluster.setFenced(0, true);
-        cluster.suspendCoordinator(PartitionInfo.NO_BROKER);
-
-        assertThat(getListingError(1)).isEqualTo(Errors.NOT_COORDINATOR);
-    }
-
-    private void assertListingsSucceed(int... brokerIds) {
+    /** Requests the listings in the order of {@code brokerIds}, and fails if one has an error. */
+    private List<String> listGroups(int... brokerIds) {
+        List<String> groupIds = new ArrayList<>();
         for (int brokerId : brokerIds) {
-            assertThat(getListingError(brokerId)).as("broker %d", brokerId).isEqualTo(Errors.NONE);
+            ListGroupsResponseData response = sendListRequest(brokerId);
+            assertThat(Errors.forCode(response.errorCode()))
+                    .as("broker %d", brokerId)
+                    .isEqualTo(Errors.NONE);
+            response.groups().forEach(group -> groupIds.add(group.groupId()));
         }
+        return groupIds;
     }
 
     private Errors getListingError(int brokerId) {
-        return Errors.forCode(new WireClient(cluster, brokerId)
-                .sendRequest(new ListGroupsRequestData(), 5, ListGroupsResponseData.class)
-                .errorCode());
+        return Errors.forCode(sendListRequest(brokerId).errorCode());
+    }
+
+    private ListGroupsResponseData sendListRequest(int brokerId) {
+        WireClient connection = getConnection(brokerId);
+        connection.software = software;
+        return connection.sendRequest(new ListGroupsRequestData(), 5, ListGroupsResponseData.class);
+    }
+
+    private WireClient getConnection(int brokerId) {
+        return connections.computeIfAbsent(brokerId, _ -> new WireClient(cluster, brokerId));
     }
 }

@@ -155,25 +155,6 @@ class MembershipApisTest {
                 .isEmpty();
     }
 
-    /** The new coordinator may have answered the client's first attempt, and is not asked again. */
-    @Test
-    void failsARetriedListingAfterTheCoordinatorHasMoved() {
-        joinGroup(createJoin(), 3);
-        cluster.suspendCoordinator(0);
-        assertThat(getListingError()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-
-        cluster.moveCoordinator(1);
-        cluster.runForMs(60_000);
-
-        assertThat(getListingError()).isEqualTo(Errors.NOT_COORDINATOR);
-        assertThat(getListingError()).isEqualTo(Errors.NONE);
-    }
-
-    private Errors getListingError() {
-        return Errors.forCode(client.sendRequest(new ListGroupsRequestData(), 5, ListGroupsResponseData.class)
-                .errorCode());
-    }
-
     @Test
     void answersRequestWithoutGroups() {
         assertThat(client.sendRequest(new DescribeGroupsRequestData(), 6, DescribeGroupsResponseData.class)

@@ -13,7 +13,6 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -28,13 +27,14 @@ final class WireClient {
     private final int brokerId;
     private final ApiRegistry registry = new ApiRegistry(() -> false);
 
-    private final AtomicLong listingStartNanos = new AtomicLong(Long.MAX_VALUE);
+    private final Object connectionKey = new Object();
     private final CommitPeriod commitPeriod = new CommitPeriod();
     private final ConnectionSilence silence;
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
     long closeTimeNanos = Long.MAX_VALUE;
     long readDelayNanos;
+    String clientId = "client";
     ClientSoftware software = ClientSoftware.OTHER;
 
     WireClient(GroupCluster cluster, int brokerId) {
@@ -95,7 +95,7 @@ final class WireClient {
 
         @Override
         public String getClientId() {
-            return "client";
+            return clientId;
         }
 
         @Override
@@ -126,8 +126,8 @@ final class WireClient {
         }
 
         @Override
-        public AtomicLong getListingStartNanos() {
-            return listingStartNanos;
+        public Object getConnectionKey() {
+            return connectionKey;
         }
 
         @Override

@@ -58,6 +58,7 @@ public final class BrokerNode {
                 config.groups(),
                 config.topicDefaults(),
                 replicaManager,
+                environment.transport(),
                 controllerChannel,
                 lifecycle.getClusterClock(),
                 random);
@@ -99,7 +100,7 @@ public final class BrokerNode {
 
     /** Registers with the controller, retrying without limit. Completes when the broker is serving. */
     public CompletableFuture<Void> start() {
-        return lifecycle.start(List.of(groupCoordinators.getMetadataListener(), replicaManager));
+        return lifecycle.start(List.of(replicaManager));
     }
 
     public CompactionWorker.Statistics getCompactionStatistics() {

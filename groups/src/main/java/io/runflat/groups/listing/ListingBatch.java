@@ -1,0 +1,160 @@
+package io.runflat.groups.listing;
+
+import io.runflat.common.EventLoop;
+import io.runflat.common.PartitionId;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupListing;
+import io.runflat.metadata.BrokerInfo;
+import io.runflat.metadata.ClusterImage;
+import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.TopicInfo;
+import io.runflat.replication.Shards;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Queries the coordinator of each offsets partition for a batch of requests, and follows elections until all have answered. Owned by
+ * the first shard's event loop.
+ */
+final class ListingBatch {
+    private static final long RETRY_INTERVAL_MS = 20;
+
+    record Context(int brokerId, Shards shards, EventLoop loop, ListingClient client, long timeoutMs) {}
+
+    record PendingListing(ListingCoverage coverage, Consumer<GroupListing> callback) {}
+
+    private final Context context;
+    private final List<PendingListing> listings;
+    private final Runnable onComplete;
+    private final long startNanos;
+
+    /** The partitions without a successful response, each with the error to report at the timeout. */
+    private final NavigableMap<PartitionId, GroupError> pendingErrors = new TreeMap<>();
+
+    private final Map<PartitionId, BrokerInfo> queriedBrokers = new HashMap<>();
+    private final Map<Integer, List<GroupListing.Entry>> groupsByIndex = new HashMap<>();
+
+    /** Counts retries instead of time, so that a pause of this process does not fail the batch. */
+    private long remainingRetryCount;
+
+    ListingBatch(Context context, TopicInfo offsetsTopic, List<PendingListing> listings, Runnable onComplete) {
+        this.context = context;
+        this.listings = listings;
+        this.onComplete = onComplete;
+        this.remainingRetryCount = Math.ceilDiv(context.timeoutMs(), RETRY_INTERVAL_MS);
+        this.startNanos = listings.stream()
+                .mapToLong(listing -> listing.coverage().getStartNanos())
+                .min()
+                .orElseThrow();
+        for (int index = 0; index < offsetsTopic.partitions().size(); index++) {
+            pendingErrors.put(new PartitionId(offsetsTopic.id(), index), GroupError.COORDINATOR_NOT_AVAILABLE);
+        }
+    }
+
+    void queryPartitions() {
+        if (pendingErrors.isEmpty()) {
+            return;
+        }
+        if (remainingRetryCount-- > 0) {
+            queryPartitionsFrom(pendingErrors.firstKey());
+        } else if (pendingErrors.containsValue(GroupError.NOT_COORDINATOR)) {
+            // Clients do not retry this error. A retry would keep a broker list that may lack the next coordinator.
+            failBatch(GroupError.NOT_COORDINATOR);
+        } else {
+            failBatch(pendingErrors.firstEntry().getValue());
+        }
+    }
+
+    /** Queries one partition per turn of the loop. */
+    private void queryPartitionsFrom(PartitionId partitionId) {
+        if (pendingErrors.containsKey(partitionId)) {
+            queryPartition(partitionId);
+        }
+        PartitionId nextId = pendingErrors.higherKey(partitionId);
+        if (nextId != null) {
+            context.loop().scheduleNanos(0, () -> queryPartitionsFrom(nextId));
+        } else {
+            context.loop().scheduleMs(RETRY_INTERVAL_MS, this::queryPartitions);
+        }
+    }
+
+    private void queryPartition(PartitionId partitionId) {
+        ClusterImage image = context.shards().getImage();
+        PartitionInfo partition = image.findPartition(partitionId);
+        BrokerInfo leader = partition == null ? null : image.brokers().get(partition.leader());
+        if (leader == null || leader.fenced()) {
+            pendingErrors.put(partitionId, GroupError.NOT_COORDINATOR);
+        } else if (leader.id() != context.brokerId() && image.clusterVersion() < ClusterVersion.CONFIRMED_DECISIONS) {
+            completePartition(partitionId, List.of());
+        } else if (!leader.equals(queriedBrokers.put(partitionId, leader))) {
+            sendQuery(partitionId, leader);
+        }
+    }
+
+    private void sendQuery(PartitionId partitionId, BrokerInfo leader) {
+        int index = partitionId.index();
+        long queryNanos = context.loop().getClock().getMonotonicNanos();
+        ListingQuery query = new ListingQuery(
+                context.client().allocateQueryId(),
+                partitionId,
+                listings.stream().anyMatch(listing -> listing.coverage().mayRequireGroups(index, leader.id())),
+                queryNanos - startNanos);
+        context.client().sendQuery(leader, query, response -> {
+            if (!pendingErrors.containsKey(partitionId)) {
+                return;
+            }
+            GroupError error = response.listing().error();
+            if (error == GroupError.NONE) {
+                listings.forEach(listing -> listing.coverage().applyResponse(index, leader.id(), queryNanos, response));
+                completePartition(partitionId, response.listing().groups());
+            } else if (error == GroupError.MESSAGE_TOO_LARGE) {
+                failBatch(error);
+            } else if (queriedBrokers.remove(partitionId, leader)) {
+                pendingErrors.put(partitionId, error);
+            }
+        });
+    }
+
+    private void completePartition(PartitionId partitionId, List<GroupListing.Entry> groups) {
+        groupsByIndex.put(partitionId.index(), groups);
+        pendingErrors.remove(partitionId);
+        if (pendingErrors.isEmpty()) {
+            Map<BitSet, GroupListing> results = new HashMap<>();
+            for (PendingListing listing : listings) {
+                listing.callback()
+                        .accept(results.computeIfAbsent(listing.coverage().getSelectedIndexes(), this::mergeGroups));
+            }
+            finishBatch();
+        }
+    }
+
+    private GroupListing mergeGroups(BitSet indexes) {
+        return new GroupListing(
+                GroupError.NONE,
+                indexes.stream()
+                        .boxed()
+                        .flatMap(index -> groupsByIndex.getOrDefault(index, List.of()).stream())
+                        .toList());
+    }
+
+    private void failBatch(GroupError error) {
+        for (PendingListing listing : listings) {
+            listing.coverage().recordFailure();
+            listing.callback().accept(GroupListing.createFailure(error));
+        }
+        finishBatch();
+    }
+
+    private void finishBatch() {
+        pendingErrors.clear();
+        groupsByIndex.clear();
+        context.client().closeUnresponsiveConnections();
+        onComplete.run();
+    }
+}

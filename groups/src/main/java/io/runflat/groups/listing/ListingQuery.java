@@ -1,0 +1,32 @@
+package io.runflat.groups.listing;
+
+import io.runflat.common.PartitionId;
+import io.runflat.common.codec.MessageCodec;
+import io.runflat.groups.model.GroupError;
+import io.runflat.groups.model.GroupListing;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Asks a broker to confirm that it coordinates an offsets partition. Since cluster version 3.
+ *
+ * @param requiresGroups if false, the response has groups only if it has {@code omittedClients}
+ * @param maxOmissionAgeNanos the age of the oldest request that counts for {@code omittedClients}
+ */
+record ListingQuery(long queryId, PartitionId partitionId, boolean requiresGroups, long maxOmissionAgeNanos) {
+    static final String SERVICE_NAME = "group-listings";
+    static final MessageCodec<ListingQuery> CODEC = MessageCodec.create(ListingQuery.class);
+
+    /**
+     * @param omittedClients the client ID hashes of open connections whose latest listing lacks the partition
+     * @param servedAgesNanos by client ID hash, the age of the latest listing that has it; empty unless {@code requiresGroups}
+     */
+    record Response(
+            long queryId, GroupListing listing, List<Integer> omittedClients, Map<Integer, Long> servedAgesNanos) {
+        static final MessageCodec<Response> CODEC = MessageCodec.create(Response.class);
+
+        static Response createFailure(long queryId, GroupError error) {
+            return new Response(queryId, GroupListing.createFailure(error), List.of(), Map.of());
+        }
+    }
+}
