@@ -73,6 +73,7 @@ public final class GroupCluster {
     Map<String, String> defaultBrokerSettings = Map.of();
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
+    private final Map<String, Integer> initialLeaderEpochs = new TreeMap<>();
     private final List<GroupCoordinators> brokers = new ArrayList<>();
     private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
     private final Set<Integer> fencedIds = new HashSet<>();
@@ -173,8 +174,9 @@ public final class GroupCluster {
         network.blockLink(getEndpoint(sourceId), getEndpoint(destinationId));
     }
 
-    /** Gives the topic a new ID. */
+    /** Gives the topic a new ID, and the current leader epoch as its first. */
     public void recreateTopic(String name) {
+        initialLeaderEpochs.put(name, log.getInfo().leaderEpoch());
         topicIds.put(name, TopicId.generate(scheduler.createRandom()));
     }
 
@@ -262,7 +264,7 @@ public final class GroupCluster {
     }
 
     /** Fails unless the leader returns the offsets. */
-    Map<PartitionId, Long> fetchOffsets() {
+    public Map<PartitionId, Long> fetchOffsets() {
         GroupOffsets result = fetchFromBroker(log.getInfo().leader());
         assertThat(result.error()).isEqualTo(GroupError.NONE);
         Map<PartitionId, Long> offsets = new TreeMap<>();
@@ -308,7 +310,13 @@ public final class GroupCluster {
     private ClusterImage createImage() {
         SortedMap<String, TopicInfo> topicsByName = new TreeMap<>();
         topicIds.forEach((name, id) -> topicsByName.put(
-                name, new TopicInfo(id, name, TopicConfig.DEFAULT, Collections.nCopies(2, log.getInfo()))));
+                name,
+                new TopicInfo(
+                        id,
+                        name,
+                        TopicConfig.DEFAULT,
+                        Collections.nCopies(2, log.getInfo()),
+                        initialLeaderEpochs.getOrDefault(name, 0))));
         if (offsetsTopicExists) {
             topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, log.getTopic());
         }

@@ -4,19 +4,22 @@ import io.runflat.common.TopicId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The current state of a topic. Only its {@link MetadataState} changes it. */
 public final class TopicState {
     private final TopicId id;
     private final String name;
+    private final @Nullable Integer initialLeaderEpoch;
     private final List<PartitionInfo> partitions = new ArrayList<>();
     private TopicConfig config;
     private @Nullable TopicInfo cachedInfo;
 
-    TopicState(TopicId id, String name, TopicConfig config) {
+    TopicState(TopicId id, String name, TopicConfig config, @Nullable Integer initialLeaderEpoch) {
         this.id = id;
         this.name = name;
+        this.initialLeaderEpoch = initialLeaderEpoch;
         this.config = config;
     }
 
@@ -37,6 +40,11 @@ public final class TopicState {
         return Collections.unmodifiableList(partitions);
     }
 
+    /** Returns the record of this topic with {@code newConfig}. */
+    public MetadataRecord.Topic createRecord(TopicConfig newConfig) {
+        return new MetadataRecord.Topic(id, name, newConfig, initialLeaderEpoch);
+    }
+
     void setConfig(TopicConfig config) {
         this.config = config;
         cachedInfo = null;
@@ -53,7 +61,8 @@ public final class TopicState {
 
     TopicInfo getInfo() {
         if (cachedInfo == null) {
-            cachedInfo = new TopicInfo(id, name, config, List.copyOf(partitions));
+            cachedInfo = new TopicInfo(
+                    id, name, config, List.copyOf(partitions), Objects.requireNonNullElse(initialLeaderEpoch, 0));
         }
         return cachedInfo;
     }
