@@ -6,22 +6,35 @@
 
 **Cause.** The client merges one listing per broker. The successors answered before their election, and the client retried the failed broker until it returned. The new process knew of no resignation and the new connection of no first attempt, so it reported success. A broker also reported success while a partition had no leader, or its own replica was not open.
 
-**Fix.** `ListingCoverage` makes a broker answer `NOT_COORDINATOR`, which clients report:
+A second tester dropped the packets between the successor and the controller for 0.7 s and killed the coordinator. The successor's outdated image hid the gap.
 
-- while it is fenced, or a partition is neither in its listing nor led by another unfenced broker;
-- for 12 s after any broker is unfenced, which covers the clients' default reconnect backoff;
-- for 2 s after it has stopped coordinating a partition, which covers a request that was in transit or unread.
+**Fix.** A broker queries the coordinator of every partition before it answers, which also exposes an outdated image. `ListingCoverage`
+[selects the partitions](../docs/consumer-groups.md#listing-groups) whose groups the response includes. The selection follows the clients' sources:
 
-The same faults then gave no incomplete result, 17,483 complete ones and 23,088 errors.
+| Client | A group in two responses |
+|---|---|
+| Java 4.4, Sarama, kafka-python 2.3, librdkafka from 2.14.2 | Appears once |
+| KafkaJS 2.2.4, earlier librdkafka | Appears twice |
 
-**Rejected.** A retriable error only delays the omission, because the client keeps the other brokers' listings. Failing one request per connection misses concurrent listings of one client.
+Java, confluent-kafka 2.14.0 and KafkaJS listed 200 groups in a loop during three graceful restarts, three kills, three pauses, a controller outage and a full restart.
+The last run also counts kafka-python. Connection errors are not counted. Each row is one run.
 
-**Tests.** `ListingCoverageTest`. `MembershipApisTest.failsARetriedListingAfterTheCoordinatorHasMoved` now retries 60 s after the move, so that only the connection's first attempt can cause its error.
+| Build | Exact | With duplicates | Incomplete | Coordinator errors |
+|---|---|---|---|---|
+| Timers, 3 brokers | 3,253 | 0 | 0 | 14,084 |
+| Fix, 3 brokers | 11,435 | 217 | 0 | 0 |
+| Fix, 5 brokers | 12,499 | 148 | 0 | 0 |
 
-**Cost.** Every listing fails during those periods, also one that would have been complete, and for as long as an offsets partition is offline. A cluster of one broker has no 12 s period.
+**Failed attempt.** The first fix failed every listing for 2 s after a resignation and for 12 s after any unfencing. That broke programs that list after a start or during a rolling
+restart, and missed the second case.
 
-**Open.** A request that reaches the former coordinator after those periods, on a connection without an earlier attempt, looks like a new listing. `failsAFirstAttemptThatArrivesLongAfterAMove` is expected to fail.
+**Rejected.** If every broker listed all groups, two clients would always return duplicates. A retriable error only delays the omission, because the client keeps the other responses.
 
-**Open, second.** A tester (a model) dropped the packets between the successor and the controller for 0.7 s and killed the coordinator. The successor's image still showed that broker as the
-leader, so listings succeeded without its groups. The lease outlasts such a gap, so a fix needs the controller's confirmation after each request's arrival, and listings would then fail
-without a controller. It was not implemented. `failsOnABrokerThatHasMissedTheCoordinatorsFencing` is expected to fail.
+**Tests.** `ListingCoverageTest`.
+
+**Cost.** Each broker sends one query per offsets partition for each batch of concurrent listings. The Java client receives each group once per replica. A broker that cannot reach a
+coordinator fails after 5 s, so there is no partial result while an offsets partition is offline.
+
+**Open.** A request does not say when its listing began or which brokers it includes. A connection's first request, long after a move, therefore looks like a new listing, and
+including the moved groups would give those two clients duplicates in plain use. They also get duplicates if the former coordinator answers before a move and the new one after it.
+`completesAListingWhoseFirstRequestArrivesLongAfterAMove` and `listsAGroupOnceDuringAMove` are expected to fail.

@@ -10,8 +10,8 @@ then gave no incomplete result and 60 errors in 11,452 listings.
 
 **Failed attempt.** Comparing only with the current request's arrival left 18 incomplete results in 60 handovers.
 
-**Tests.** `MembershipApisTest.failsARetriedListingAfterTheCoordinatorHasMoved`.
+**Tests.** `ListingCoverageTest.completesARetriedListingAfterTheCoordinatorHasMoved`.
 
 **Cost.** A listing that overlaps a handover can fail, and the application must repeat it.
 
-**Open.** See [the omission after a restart](bug-list-groups-omission.md).
+**Replaced** by the fix for [the omission after a restart](bug-list-groups-omission.md), which returns the moved groups instead of the error.

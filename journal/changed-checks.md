@@ -204,3 +204,11 @@ Testers (models) who did not write these changes read them.
 - `MemberHistoryTest` is as strict. `MembershipApisTest` no longer requires a listing to succeed immediately after a move; `ListingCoverageTest` requires it after 2.1 s.
 - `WireClient` is slightly less strict: it uses `ConnectionSilence`, so only `ConnectionSilenceTest` checks that class independently.
 - Not reviewed: the required probe `range_repaired` became `range_fetched` at the same code location, and `largeBatchOfAHigherLevelDoesNotGrow` is [expected to fail](bug-compaction-inflates-batches.md).
+
+## Listings from the coordinators
+
+Not reviewed:
+
+- `ListingCoverageTest` requires a complete listing where it required `NOT_COORDINATOR` after a move or an unfencing. The retry test of `MembershipApisTest` moved there.
+- `ReplacedCoordinatorTest` also freezes the replaced broker's image, since a broker that knows its successor now lists successfully.
+- `GroupCluster` stamps a request with the monotonic clock of the receiving broker instead of that of broker 0.
