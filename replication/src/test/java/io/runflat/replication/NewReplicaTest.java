@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.TopicId;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
+import io.runflat.replication.TestBroker.AppendResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,23 @@ class NewReplicaTest {
         assertThat(cluster.proposals).isEmpty();
         cluster.scheduler.runForMs(2_000);
         assertThat(cluster.proposals).first().extracting(Proposal::isr).isEqualTo(List.of(1, 2));
+    }
+
+    @Test
+    void firstLeaderHoldsNoFirstBatchWhateverItsEpoch() {
+        cluster.topicId = new TopicId(2, 2);
+        cluster.leaderEpoch = 7;
+        cluster.publishImage();
+        TestBroker leader = cluster.getBroker(1);
+        leader.selectTopic(cluster.topicId);
+        leader.clientsReverseRetries = true;
+        cluster.scheduler.runForMs(1_000);
+
+        AppendResult result = leader.appendFromClient(1, /* connectionId= */ 1);
+        cluster.scheduler.runForMs(50);
+
+        assertThat(result.isDone()).isTrue();
+        assertThat(result.error).isEqualTo(PartitionError.NONE);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.runflat.common.DirectoryHealth;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.TopicId;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -220,6 +221,10 @@ final class TestBroker {
     /** Directs the other methods to another partition of the topic. Call while no task is queued. */
     void selectPartition(int index) {
         partitionId = new PartitionId(partitionId.topicId(), index);
+    }
+
+    void selectTopic(TopicId topicId) {
+        partitionId = new PartitionId(topicId, 0);
     }
 
     Partition getPartition() {

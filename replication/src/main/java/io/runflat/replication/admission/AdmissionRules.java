@@ -174,7 +174,7 @@ public final class AdmissionRules {
                 return Wait.FORWARDED_BATCHES;
             }
             if (batch.isForwardable()
-                    && races.mayHaveBatchesInTransit(batch, leader.getStartTimeMs())
+                    && races.mayHaveBatchesInTransit(batch, leader)
                     && canWait(batch, SHORT_WAIT_MS)) {
                 return Wait.FORWARDED_BATCHES;
             }
