@@ -23,7 +23,6 @@ import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -283,10 +282,8 @@ class SaslTest {
         broker.securityImage = state.createImage();
         broker.getPartition(topic, 0).addBatch(TestBatches.createBatch(100));
 
-        assertThat(TestRequests.listPartitions(client.receiveResponse(FetchResponseData.class))
-                        .getFirst()
-                        .errorCode())
-                .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+        assertThat(client.hasResponseWithin(100)).isFalse();
+        assertThat(client.isClosedWithin(10)).isTrue();
     }
 
     @Test
