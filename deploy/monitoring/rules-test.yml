@@ -74,6 +74,20 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{job="faulty",instance="b1",severity="warning"}', value: 1}]
 
+  - name: RunflatControllerBehind
+    interval: 1m
+    input_series:
+      - {series: 'runflat_metadata_version{job="healthy",instance="c1"}', values: '100+60x40'}
+      - {series: 'runflat_metadata_version{job="healthy",instance="c2"}', values: '70+60x40'}
+      - {series: 'runflat_controller_active{job="healthy",instance="c2"}', values: '0x40'}
+      - {series: 'runflat_metadata_version{job="faulty",instance="c1"}', values: '100x40'}
+      - {series: 'runflat_metadata_version{job="faulty",instance="c2"}', values: '99x40'}
+      - {series: 'runflat_controller_active{job="faulty",instance="c2"}', values: '0x40'}
+    promql_expr_test:
+      - expr: sum without (alertname, alertstate) (ALERTS{alertname="RunflatControllerBehind", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="faulty",instance="c2",severity="warning"}', value: 1}]
+
   - name: RunflatPartitionsOffline
     interval: 1m
     input_series:

@@ -53,6 +53,16 @@ groups:
           summary: "{{ $labels.instance }} reaches no active controller."
           description: "Check controller.quorum.voters and the network."
 
+      - alert: RunflatControllerBehind
+        expr: >-
+          (runflat_metadata_version and runflat_controller_active == 0)
+          < on (job) group_left max by (job) (runflat_metadata_version offset 2m)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not receive the metadata, so the quorum has less redundancy."
+          description: "Check its log, its disk and the network to the other controllers."
+
       - alert: RunflatPartitionsOffline
         expr: max by (job) (runflat_cluster_partitions{state="offline"}) > 0
         for: 1m

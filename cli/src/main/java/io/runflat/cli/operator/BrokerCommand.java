@@ -68,7 +68,7 @@ public final class BrokerCommand {
         int runCommand() throws IOException, InterruptedException {
             try (ClusterConnection cluster = connection.openConnection()) {
                 Result result = waitOption.waitForResult(
-                        () -> checkRestart(cluster.readState()),
+                        () -> checkRestart(cluster.readConfirmedState()),
                         Result::safe,
                         Result::describeSafety,
                         this::printProgress);

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** A command's blocking connection to the controllers. */
 final class ClusterConnection implements AutoCloseable {
     private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
 
     /** {@code image} includes every change that was committed when the controller answered. */
     record ClusterState(ClusterImage image, DescribeQuorumRequest.Response quorum) {
@@ -46,6 +47,44 @@ final class ClusterConnection implements AutoCloseable {
 
         List<Integer> getSearchAwaitedBrokers() {
             return Objects.requireNonNullElse(quorum.searchAwaitedBrokers(), List.of());
+        }
+
+        /** Those that are unfenced only because the controller has granted them a session at its election. */
+        List<Integer> findUnconfirmedBrokers() {
+            return quorum.brokers().stream()
+                    .filter(session -> !session.fenced() && session.appliedVersion() == 0)
+                    .map(DescribeQuorumRequest.BrokerSession::brokerId)
+                    .toList();
+        }
+
+        ClusterState markUnconfirmedBrokersFenced() {
+            SortedMap<Integer, BrokerInfo> brokers = new TreeMap<>(image.brokers());
+            for (int brokerId : findUnconfirmedBrokers()) {
+                brokers.computeIfPresent(
+                        brokerId,
+                        (_, broker) -> new BrokerInfo(
+                                broker.id(),
+                                broker.epoch(),
+                                broker.rack(),
+                                broker.listeners(),
+                                broker.internalEndpoint(),
+                                broker.shardCount(),
+                                broker.directories(),
+                                /* fenced= */ true,
+                                broker.shuttingDown(),
+                                broker.impairment()));
+            }
+            return new ClusterState(
+                    new ClusterImage(
+                            image.formationId(),
+                            image.version(),
+                            brokers,
+                            image.topics(),
+                            image.topicsByName(),
+                            image.security(),
+                            image.overrides(),
+                            image.clusterVersion()),
+                    quorum);
         }
     }
 
@@ -115,6 +154,13 @@ final class ClusterConnection implements AutoCloseable {
             throw new CommandException("Metadata version " + quorum.metadataVersion() + " did not arrive in time");
         }
         return new ClusterState(observer.getImage(), quorum);
+    }
+
+    /** For a health check: a broker counts as fenced until the active controller has received its heartbeat. */
+    ClusterState readConfirmedState() {
+        Waits.waitUntil(
+                HEARTBEAT_TIMEOUT, () -> readState().findUnconfirmedBrokers().isEmpty());
+        return readState().markUnconfirmedBrokersFenced();
     }
 
     /** Lists every member of the quorum, including one that the command was not given. */

@@ -70,7 +70,7 @@ final class StatusCommand extends OperatorCommand {
         try (ClusterConnection cluster = connection.openConnection()) {
             return waitOption.waitForResult(
                     () -> {
-                        ClusterConnection.ClusterState state = cluster.readState();
+                        ClusterConnection.ClusterState state = cluster.readConfirmedState();
                         return ClusterReport.createReport(
                                 cluster.getClusterId(),
                                 state.image(),

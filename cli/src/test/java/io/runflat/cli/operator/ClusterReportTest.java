@@ -8,6 +8,8 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.DescribeQuorumRequest;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.Impairment;
@@ -30,6 +32,12 @@ class ClusterReportTest {
         assertThat(getHealth(Map.of())).isEqualTo(Health.UNAVAILABLE);
         assertThat(getHealth(Map.of(1, createBroker(true)))).isEqualTo(Health.UNAVAILABLE);
         assertThat(getHealth(Map.of(1, createBroker(false)))).isEqualTo(Health.HEALTHY);
+    }
+
+    @Test
+    void brokerWithoutAHeartbeatInThisTermIsNotServing() {
+        assertThat(getConfirmedHealth(/* appliedVersion= */ 0)).isEqualTo(Health.UNAVAILABLE);
+        assertThat(getConfirmedHealth(/* appliedVersion= */ 1)).isEqualTo(Health.HEALTHY);
     }
 
     @Test
@@ -139,6 +147,18 @@ class ClusterReportTest {
         ClusterReport.createReport("test", image, List.of(), Map.of(), Set.of(), awaitedIds)
                 .printText(new PrintWriter(text, true));
         return text.toString();
+    }
+
+    private static Health getConfirmedHealth(long appliedVersion) {
+        var image =
+                new ClusterImage(1, 1, new TreeMap<>(Map.of(1, createBroker(false))), new TreeMap<>(), new TreeMap<>());
+        var session = new DescribeQuorumRequest.BrokerSession(1, false, appliedVersion, 0);
+        var quorum = new DescribeQuorumRequest.Response(
+                ControllerError.NONE, 100, 2, 1, 1, Map.of(), List.of(session), 0, null, null, null);
+        return getHealth(new ClusterConnection.ClusterState(image, quorum)
+                .markUnconfirmedBrokersFenced()
+                .image()
+                .brokers());
     }
 
     private static BrokerInfo createBroker(boolean isFenced) {
