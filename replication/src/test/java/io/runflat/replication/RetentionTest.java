@@ -10,12 +10,15 @@ import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.StorageConfig;
 import io.runflat.storage.WorkClass;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which replica decides on a deletion, and under which settings. */
@@ -198,27 +201,106 @@ class RetentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "retention-bytes-of-a-partly-compacted-backlog", withExceptions = AssertionError.class)
     void backlogThatCompactsBelowRetentionBytesInSeveralPassesIsNotDeleted() {
         // The map takes 192 keys, so the first pass reaches no tombstone.
         compactBacklogWithTombstones(5_000);
         assertStartOffsets(0);
     }
 
-    /** Writes 44,200 bytes of values, and then 15,180 bytes of tombstones for all keys but the first. */
+    @Test
+    void restartBetweenThePassesOfABacklogDeletesNothing() {
+        writeBacklogWithTombstones(5_000);
+        renewLeases();
+        cluster.waitUntil(() -> first.getLog().getRanges().getCleanOffset() > 0);
+        first.crash();
+        first.start();
+        first.compactionLoop.setLatencyNanos(200_000_000L, 200_000_000L);
+        cluster.electLeader(1, List.of(1, 2, 3));
+        cluster.scheduler.runForMs(120_000);
+
+        assertStartOffsets(0);
+        assertThat(first.getLog().getSizeBytes()).isLessThan(20_000);
+    }
+
+    @Test
+    void loweredRetentionBytesCountsEarlierTombstones() {
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "segment.ms", "5000"));
+        writeWithoutCompaction(IntStream.range(-1, 220));
+        configureTopic(settings);
+        cluster.scheduler.runForMs(10_000);
+        renewLeases();
+        cluster.scheduler.runForMs(10_000);
+        writeTombstones();
+        assertThat(first.getLog().getRanges().getCleanOffset()).isEqualTo(221);
+
+        first.compactionLoop.setLatencyNanos(200_000_000L, 200_000_000L);
+        settings.put("retention.bytes", "20000");
+        configureTopic(settings);
+        cluster.scheduler.runForMs(60_000);
+
+        assertStartOffsets(0);
+        assertThat(first.getLog().getSizeBytes()).isLessThan(20_000);
+    }
+
+    /** The maps take 192 and 24 keys, and {@code retention.bytes} holds 100. */
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 700})
+    void backlogOfSeveralKeyMapsIsDeletedBySizeWithoutARewrite(int keyMapBytes) {
+        setKeyMapBytes(keyMapBytes);
+        writeWithoutCompaction(IntStream.range(0, 800).map(index -> index < 600 ? index : 550 + index % 50));
+        replicas.forEach(broker -> broker.fileSystem.setFull(true));
+        resumeCompactionWhenFull();
+        cluster.scheduler.runForMs(600_000);
+
+        // The last values of the newest 100 keys start at offset 500, and a segment has 20 offsets.
+        assertThat(first.getLog().getStartOffset()).isBetween(460L, 500L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 700})
+    void writesThatFillEveryKeyMapDoNotSuspendSizeRetention(int keyMapBytes) {
+        setKeyMapBytes(keyMapBytes);
+        configureCompactedTopic();
+        for (int round = 0; round < 30; round++) {
+            IntStream.range(300 * round, 300 * round + 300).forEach(key -> first.append(encodeRecord(key, 0)));
+            cluster.scheduler.runForMs(1_000);
+        }
+
+        assertThat(first.getLog().getCommittedOffset()).isEqualTo(9_000);
+        assertThat(first.getLog().getStartOffset()).isBetween(3_000L, 8_900L);
+    }
+
     private void compactBacklogWithTombstones(int keyMapBytes) {
+        writeBacklogWithTombstones(keyMapBytes);
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+    }
+
+    private void setKeyMapBytes(int keyMapBytes) {
         for (TestBroker broker : replicas) {
             broker.keyMapBytes = keyMapBytes;
             broker.crash();
             broker.start();
         }
         cluster.electLeader(1, List.of(1, 2, 3));
+    }
+
+    /** Writes 44,200 bytes of values, and then 15,180 bytes of tombstones for all keys but the first. */
+    private void writeBacklogWithTombstones(int keyMapBytes) {
+        setKeyMapBytes(keyMapBytes);
         writeWithoutCompaction(IntStream.range(-1, 220));
         configureTopic(Map.of(
                 "cleanup.policy", "compact,delete",
                 "segment.bytes", "4096",
                 "segment.ms", "5000",
                 "retention.bytes", "20000"));
+        writeTombstones();
+    }
+
+    private void writeTombstones() {
         int sizeBytes = RecordBatches.HEADER_SIZE + Long.BYTES;
         for (int key = 0; key < 220; key++) {
             ByteBuf batch = first.createBatch(encodeRecord(key, TestRecordFilter.TOMBSTONE), -1, -1, -1)
@@ -230,8 +312,6 @@ class RetentionTest {
         }
         assertThat(first.getLog().getCommittedOffset()).isEqualTo(441);
         cluster.scheduler.runForMs(10_000);
-        renewLeases();
-        cluster.scheduler.runForMs(60_000);
     }
 
     private static StorageConfig withReserve(StorageConfig config, long reservedDiskBytes) {

@@ -63,6 +63,9 @@ public interface LogRanges {
     /** Tells the expiry listener that compaction would leave {@code retention.bytes} after {@code endOffset}. */
     void reportExpiry(long endOffset);
 
+    /** Size retention counts a compacted range only if it is clean up to {@code offset}. Lasts until the log is closed. */
+    void setRequiredCleanOffset(long offset);
+
     /** No held range at or above this offset is compacted. */
     long getCompactedEndOffset();
 

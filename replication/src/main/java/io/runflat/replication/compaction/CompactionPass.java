@@ -45,6 +45,7 @@ final class CompactionPass {
     private final CompactionWorker worker;
     private final ClusterClock clock;
     private final CompactionPlan plan;
+    private final RetentionBacklog backlog;
     private final TopicConfig config;
     private final long planTimeNanos;
     private final long planEndOffset;
@@ -70,6 +71,7 @@ final class CompactionPass {
             ClusterClock clock,
             Transport transport,
             CompactionPlan plan,
+            RetentionBacklog backlog,
             Consumer<Boolean> callback) {
         this.replica = replica;
         this.log = replica.getLog();
@@ -77,6 +79,7 @@ final class CompactionPass {
         this.worker = worker;
         this.clock = clock;
         this.plan = plan;
+        this.backlog = backlog;
         this.config = replica.getTopic().config();
         this.planTimeNanos = loop.getClock().getMonotonicNanos();
         this.planEndOffset = log.getCommittedOffset();
@@ -88,8 +91,20 @@ final class CompactionPass {
         this.mapEndOffset = plan.cleanOffset();
     }
 
-    /** Starts the pass, and continues its first phase. */
-    void mapKeys() {
+    void startPass() {
+        BacklogMeasurement measurement = backlog.getMeasurement();
+        if (measurement == null || !isLagging() || !canMeasure(backlog.getEndOffset())) {
+            mapKeys();
+            return;
+        }
+        measurement.measureWindow(
+                plan, worker.createKeyWindow(plan), this::processPrefix, config.retentionBytes(), expiredOffset -> {
+                    reportExpiry(expiredOffset);
+                    mapKeys();
+                });
+    }
+
+    private void mapKeys() {
         mapEndOffset = Math.max(mapEndOffset, log.getStartOffset());
         if (mapEndOffset >= plan.dirtyEndOffset()) {
             finishMapping();
@@ -136,6 +151,9 @@ final class CompactionPass {
     /** Rewriting may be slower than the writes, or lack space. Retention needs only the sizes that it would leave. */
     private void finishMapping() {
         peerReader.close();
+        if (isKeyMapFull()) {
+            backlog.recordFullKeyMap(plan);
+        }
         if (needsMeasurement()) {
             rangeIndex = (int) ranges.stream()
                     .filter(held -> held.range().endOffset() <= mapEndOffset)
@@ -146,14 +164,33 @@ final class CompactionPass {
         }
     }
 
-    /** A peer that has compacted further may have fewer bytes than this pass would leave, so that prevents a measurement. */
+    private boolean isKeyMapFull() {
+        return mapEndOffset < plan.dirtyEndOffset();
+    }
+
+    private boolean isLagging() {
+        return worker.getWorkClass() == WorkClass.NEEDED_COMPACTION;
+    }
+
+    /** After a full key map, the next pass may raise the end of the backlog before retention has counted this pass's output. */
     private boolean needsMeasurement() {
-        return worker.getWorkClass() == WorkClass.NEEDED_COMPACTION
-                && config.getCleanupPolicy().deletes()
+        return (isLagging() || isKeyMapFull()) && mapEndOffset >= backlog.getEndOffset() && canMeasure(mapEndOffset);
+    }
+
+    private void reportExpiry(long endOffset) {
+        if (endOffset > log.getStartOffset() && config.equals(replica.getTopic().config())) {
+            CodeProbes.recordHit("compaction.expiry_measured");
+            log.getRanges().reportExpiry(endOffset);
+        }
+    }
+
+    /** A peer that has compacted further may have fewer bytes than this pass would leave, so that prevents a measurement. */
+    private boolean canMeasure(long endOffset) {
+        return config.getCleanupPolicy().deletes()
                 && config.retentionBytes() != LogConfig.UNLIMITED
                 && replica.getInfo().leader() == replica.getShard().getBrokerId()
                 && log.getRanges().listHeldRanges().stream()
-                        .allMatch(held -> held.times().compaction().cleanOffset() <= mapEndOffset);
+                        .allMatch(held -> held.times().compaction().cleanOffset() <= endOffset);
     }
 
     private void measurePreviousRange() {
@@ -165,14 +202,13 @@ final class CompactionPass {
             measureChunk(previous.startOffset());
             return;
         }
-        if (previous != null && !isAtStart && config.equals(replica.getTopic().config())) {
-            CodeProbes.recordHit("compaction.expiry_measured");
-            log.getRanges().reportExpiry(previous.endOffset());
+        if (previous != null) {
+            reportExpiry(previous.endOffset());
         }
         // Only the rewriting lets a later pass map the keys that did not fit.
         mustRewrite = measuredInputBytes - measuredOutputBytes
                         > CompactionPlanner.MAX_DIRTY_RETENTION_FRACTION * config.retentionBytes()
-                || (isAtStart && mapEndOffset < plan.dirtyEndOffset());
+                || (isAtStart && isKeyMapFull());
         startRewriting(rangeIndex);
     }
 
@@ -261,7 +297,7 @@ final class CompactionPass {
 
     /** The output of a later range may fit into the reserve of a full directory, and its replacement frees space. */
     private void skipRange(OutputSegment current) {
-        if (!isDirectoryFull() || worker.getWorkClass() != WorkClass.NEEDED_COMPACTION) {
+        if (!isDirectoryFull() || !isLagging()) {
             finishPass(false);
             return;
         }
@@ -298,33 +334,48 @@ final class CompactionPass {
         });
     }
 
-    /**
-     * Reads from the current range, runs {@code operation} on the compaction thread, and continues with its result. The
-     * operation gets the batches and an output buffer that lasts until {@code onResult} returns. Both are off the heap,
-     * because one batch may have {@code max.message.bytes}.
-     */
     private <T> void processChunk(
             long offset, BiFunction<ByteBuf, ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult) {
         HeldRange input = ranges.get(rangeIndex);
+        processInput(input, offset, input.range().endOffset(), operation, onResult);
+    }
+
+    private <T> void processPrefix(
+            OffsetRange range, BiFunction<ByteBuf, ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult) {
+        HeldRange input = ranges.stream()
+                .filter(held -> held.range().containsOffset(range.startOffset()))
+                .findFirst()
+                .orElseThrow();
+        processInput(input, range.startOffset(), range.endOffset(), operation, onResult);
+    }
+
+    /**
+     * Reads from {@code input}, runs {@code operation} on the compaction thread, and continues with its result. The
+     * operation gets the batches and an output buffer that lasts until {@code onResult} returns. Both are off the heap,
+     * because one batch may have {@code max.message.bytes}.
+     */
+    private <T> void processInput(
+            HeldRange input,
+            long offset,
+            long endOffset,
+            BiFunction<ByteBuf, ByteBuf, T> operation,
+            BiConsumer<OffsetRange, T> onResult) {
         restartTimeout();
-        log.getRanges()
-                .readRange(offset, input.range().endOffset(), RangeEncoding.BATCHES, worker.getWorkClass(), data -> {
-                    // A repair may have replaced the range with a copy that has other records than the plan assumes.
-                    if (finished
-                            || !(data instanceof RangeData.Records records)
-                            || !records.times()
-                                    .compaction()
-                                    .equals(input.times().compaction())
-                            || !isPolicyUnchanged()) {
-                        finishPass(false);
-                        return;
-                    }
-                    ByteBuf stored = records.data();
-                    ByteBuf batches = Unpooled.directBuffer(stored.readableBytes())
-                            .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
-                    worker.readBytes.add(batches.readableBytes());
-                    worker.loop.execute(() -> runOperation(records.range(), batches, operation, onResult));
-                });
+        log.getRanges().readRange(offset, endOffset, RangeEncoding.BATCHES, worker.getWorkClass(), data -> {
+            // A repair may have replaced the range with a copy that has other records than the plan assumes.
+            if (finished
+                    || !(data instanceof RangeData.Records records)
+                    || !records.times().compaction().equals(input.times().compaction())
+                    || !isPolicyUnchanged()) {
+                finishPass(false);
+                return;
+            }
+            ByteBuf stored = records.data();
+            ByteBuf batches = Unpooled.directBuffer(stored.readableBytes())
+                    .writeBytes(stored, stored.readerIndex(), stored.readableBytes());
+            worker.readBytes.add(batches.readableBytes());
+            worker.loop.execute(() -> runOperation(records.range(), batches, operation, onResult));
+        });
     }
 
     /** Runs on the compaction thread, and releases {@code batches}. */

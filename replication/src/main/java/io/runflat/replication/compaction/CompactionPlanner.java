@@ -111,6 +111,14 @@ final class CompactionPlanner {
         return expiredOffset;
     }
 
+    /** Returns the end of the offsets that a pass may map. A partly compacted range counts even while its age is unknown. */
+    long findBacklogEndOffset() {
+        return sections.stream()
+                .mapToLong(section ->
+                        measureBacklog(section, findCleanOffset(section), 0).endOffset())
+                .reduce(log.getRanges().getCompactedEndOffset(), Math::max);
+    }
+
     /** Returns a plan that only removes the tombstones below {@code limitOffset}, or null if there are none. */
     @Nullable
     CompactionPlan planPurge(long limitOffset) {
@@ -126,7 +134,7 @@ final class CompactionPlanner {
     /**
      * Returns a plan for the first section that is due, or null.
      *
-     * @param requestedOffset a peer waits for the log to be clean up to this offset
+     * @param requestedOffset a peer or size retention waits for the log to be clean up to this offset
      */
     @Nullable
     CompactionPlan planCleaning(long purgeOffset, long requestedOffset) {

@@ -83,6 +83,11 @@ public final class CompactionWorker {
     }
 
     /** Requires the turn. */
+    KeyWindow createKeyWindow(CompactionPlan plan) {
+        return new KeyWindow(filter, new KeyMap(keyMapBytes, random.nextLong()), plan.purgeOffset());
+    }
+
+    /** Requires the turn. */
     BatchCompactor createCompactor(CompactionPlan plan) {
         return new BatchCompactor(
                 filter,

@@ -18,6 +18,7 @@ final class LogCompactor {
     private static final long MAX_BACKOFF_MS = 30_000;
 
     final ReplicaState replica;
+    final RetentionBacklog backlog;
     private final ShardContext shard;
     private final ClusterClock clock;
     private final Transport transport;
@@ -47,6 +48,7 @@ final class LogCompactor {
 
     LogCompactor(ReplicaState replica, ClusterClock clock, Transport transport) {
         this.replica = replica;
+        this.backlog = new RetentionBacklog(replica);
         this.shard = replica.getShard();
         this.clock = clock;
         this.transport = transport;
@@ -72,7 +74,8 @@ final class LogCompactor {
         if (shard.getTimeMs() >= nextQueryMs && planner.planPurge(Long.MAX_VALUE) != null) {
             queryPeers(planner.findExpiredOffset());
         }
-        CompactionPlan plan = planner.planCleaning(purgeOffset, requestedOffset);
+        CompactionPlan plan =
+                planner.planCleaning(purgeOffset, Math.max(requestedOffset, backlog.updateEndOffset(planner)));
         CompactionPlan localPlan = plan != null ? plan : planner.planPurge(purgeOffset);
         CompactionPlan joinedPlan =
                 localPlan == null || prefersAbsentRanges ? planner.planAcrossAbsentRanges(purgeOffset) : null;
@@ -91,6 +94,9 @@ final class LogCompactor {
             history.restartAt(shard.getTimeMs() + shard.getLeaseDurationMs());
         }
         replicaIds = replica.getInfo().replicas();
+        if (!config.equals(replica.getTopic().config())) {
+            backlog.resetEndOffset();
+        }
         if (partitionEpoch != replica.getInfo().partitionEpoch()
                 || !config.equals(replica.getTopic().config())) {
             config = replica.getTopic().config();

@@ -110,11 +110,11 @@ public final class ShardCompactor {
             endTurn();
             return;
         }
-        runningPass = new CompactionPass(log.replica, worker, clock, transport, plan, isCompleted -> {
+        runningPass = new CompactionPass(log.replica, worker, clock, transport, plan, log.backlog, isCompleted -> {
             log.recordPass(isCompleted);
             endTurn();
         });
-        runningPass.mapKeys();
+        runningPass.startPass();
     }
 
     private void endTurn() {

@@ -1,7 +1,6 @@
 package io.runflat.storage.log;
 
 import io.runflat.storage.LogConfig;
-import io.runflat.storage.LogRanges;
 import io.runflat.storage.segment.Extent;
 import io.runflat.storage.segment.Segment;
 
@@ -12,10 +11,12 @@ import io.runflat.storage.segment.Segment;
 final class LogRetention {
     private final JournaledLog log;
     private final LogState state;
+    private final RangeTracker ranges;
     private final PartialExtentSizes sizes;
     private final LagWindow lagWindow;
 
-    LogRetention(JournaledLog log, LogRanges ranges) {
+    LogRetention(JournaledLog log, RangeTracker ranges) {
+        this.ranges = ranges;
         this.sizes = new PartialExtentSizes(log, ranges);
         this.lagWindow = new LagWindow(log);
         this.log = log;
@@ -76,7 +77,7 @@ final class LogRetention {
                         || (extent.startOffset() >= uncompactedStartOffset
                                 && !extent.segment().compaction().isCompacted())) {
                     uncompactedBytes += sizes.measureMinBytes(extent);
-                } else if (extent.endOffset() <= cleanOffset) {
+                } else if (Math.max(extent.endOffset(), ranges.getRequiredCleanOffset()) <= cleanOffset) {
                     cleanBytes += sizes.measureMinBytes(extent);
                 }
             }

@@ -38,6 +38,8 @@ final class RangeTracker implements LogRanges {
     /** The first absent offset before each replacement or deletion that is not yet durable, in WAL order. */
     private final Queue<Long> undurableAbsentOffsets = new ArrayDeque<>(0);
 
+    private long requiredCleanOffset;
+
     RangeTracker(JournaledLog log, DamageTracker damage, ColdLogReader coldReader) {
         this.log = log;
         this.state = log.state;
@@ -136,6 +138,15 @@ final class RangeTracker implements LogRanges {
         if (endOffset > state.getStartOffset()) {
             log.reportExpiry(endOffset);
         }
+    }
+
+    @Override
+    public void setRequiredCleanOffset(long offset) {
+        requiredCleanOffset = offset;
+    }
+
+    long getRequiredCleanOffset() {
+        return requiredCleanOffset;
     }
 
     @Override

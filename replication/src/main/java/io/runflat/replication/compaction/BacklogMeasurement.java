@@ -1,0 +1,139 @@
+package io.runflat.replication.compaction;
+
+import io.netty.buffer.ByteBuf;
+import io.runflat.storage.HeldRange;
+import io.runflat.storage.OffsetRange;
+import io.runflat.storage.PartitionLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
+
+/**
+ * A lower bound of the size that compaction would leave of a backlog with more keys than the map holds. It needs no
+ * rewriting, since only later records supersede a record. Each pass adds one window of ranges, newest first. Owned by the
+ * shard's event loop.
+ */
+final class BacklogMeasurement {
+    interface ChunkProcessor {
+        /** Runs {@code operation} on a prefix of {@code range}. If that fails, the pass ends and {@code onResult} never runs. */
+        <T> void processChunk(
+                OffsetRange range, BiFunction<ByteBuf, ByteBuf, T> operation, BiConsumer<OffsetRange, T> onResult);
+    }
+
+    private final PartitionLog log;
+    private final long endOffset;
+
+    /** Newest first, except for the two parts of a range in which a window ends. */
+    private final List<OffsetRange> unmeasuredRanges;
+
+    private long measuredStartOffset;
+    private long measuredBytes;
+
+    BacklogMeasurement(PartitionLog log, CompactionPlan plan) {
+        this.log = log;
+        this.endOffset = plan.dirtyEndOffset();
+        this.measuredStartOffset = endOffset;
+        this.unmeasuredRanges = new ArrayList<>(plan.ranges().reversed().stream()
+                .map(HeldRange::range)
+                .filter(range -> range.endOffset() <= endOffset)
+                .toList());
+    }
+
+    /** {@code callback} receives an offset after which compaction would leave {@code limitBytes}, or 0. */
+    void measureWindow(
+            CompactionPlan plan, KeyWindow keys, ChunkProcessor processor, long limitBytes, LongConsumer callback) {
+        // The size of the oldest range decides no deletion.
+        long minOffset = Math.max(log.getStartOffset() + 1, findContiguousStartOffset(plan));
+        unmeasuredRanges.removeIf(range -> range.startOffset() < minOffset);
+        if (measuredBytes >= limitBytes) {
+            // The leader may have discarded the previous report.
+            callback.accept(measuredStartOffset);
+        } else if (unmeasuredRanges.isEmpty()) {
+            callback.accept(0);
+        } else {
+            new Window(keys, processor, limitBytes, callback).addKeys(unmeasuredRanges.getFirst());
+        }
+    }
+
+    private long findContiguousStartOffset(CompactionPlan plan) {
+        long offset = endOffset;
+        for (HeldRange held : plan.ranges().reversed()) {
+            if (held.range().containsOffset(offset - 1)) {
+                offset = held.range().startOffset();
+            }
+        }
+        return offset;
+    }
+
+    /** Maps the keys of the first {@link #rangeCount} unmeasured ranges, finds their last offsets, and measures those ranges. */
+    private final class Window {
+        private final KeyWindow keys;
+        private final ChunkProcessor processor;
+        private final long limitBytes;
+        private final LongConsumer callback;
+        private int rangeCount;
+        private long startOffset = endOffset;
+
+        Window(KeyWindow keys, ChunkProcessor processor, long limitBytes, LongConsumer callback) {
+            this.keys = keys;
+            this.processor = processor;
+            this.limitBytes = limitBytes;
+            this.callback = callback;
+        }
+
+        void addKeys(OffsetRange remainder) {
+            startOffset = Math.min(startOffset, remainder.startOffset());
+            processor.processChunk(remainder, (batches, _) -> keys.addKeys(batches), (_, result) -> {
+                if (result.endOffset() < remainder.endOffset()) {
+                    OffsetRange next = new OffsetRange(result.endOffset(), remainder.endOffset());
+                    if (!result.isFull()) {
+                        addKeys(next);
+                        return;
+                    }
+                    OffsetRange range = unmeasuredRanges.set(rangeCount, next);
+                    unmeasuredRanges.add(rangeCount, new OffsetRange(range.startOffset(), next.startOffset()));
+                }
+                rangeCount++;
+                if (result.isFull() || rangeCount == unmeasuredRanges.size()) {
+                    updateOffsets(startOffset);
+                } else {
+                    addKeys(unmeasuredRanges.get(rangeCount));
+                }
+            });
+        }
+
+        private void updateOffsets(long offset) {
+            processor.processChunk(
+                    new OffsetRange(offset, endOffset), (batches, _) -> keys.updateOffsets(batches), (chunk, _) -> {
+                        if (chunk.endOffset() < endOffset) {
+                            updateOffsets(chunk.endOffset());
+                        } else {
+                            measureRange(unmeasuredRanges.getFirst(), 0);
+                        }
+                    });
+        }
+
+        /** A range counts only as a whole, because the pass may end at any step. */
+        private void measureRange(OffsetRange remainder, long prefixBytes) {
+            processor.processChunk(remainder, keys::measureBytes, (chunk, sizeBytes) -> {
+                if (chunk.endOffset() < remainder.endOffset()) {
+                    measureRange(new OffsetRange(chunk.endOffset(), remainder.endOffset()), prefixBytes + sizeBytes);
+                    return;
+                }
+                measuredBytes += prefixBytes + sizeBytes;
+                measuredStartOffset = Math.min(
+                        measuredStartOffset, unmeasuredRanges.removeFirst().startOffset());
+                rangeCount--;
+                if (measuredBytes >= limitBytes) {
+                    callback.accept(measuredStartOffset);
+                } else if (rangeCount == 0) {
+                    callback.accept(0);
+                } else {
+                    measureRange(unmeasuredRanges.getFirst(), 0);
+                }
+            });
+        }
+    }
+}
