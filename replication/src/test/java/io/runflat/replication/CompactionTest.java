@@ -5,7 +5,6 @@ import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
-import io.runflat.common.RecordBatches;
 import io.runflat.metadata.Substitute;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.CompactionState;
@@ -13,7 +12,6 @@ import io.runflat.storage.HeldRange;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.ReadStatus;
 import io.runflat.testkit.file.DiskSnapshot;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +45,7 @@ class CompactionTest {
         cluster.scheduler.runForMs(10_000);
 
         for (TestBroker broker : List.of(first, second, third)) {
-            assertThat(readRecords(broker))
+            assertThat(broker.readRecords())
                     .startsWith(OLD_VALUE)
                     .hasSize(1 + KEY_COUNT)
                     .endsWith(encodeRecord(9, 4));
@@ -60,10 +58,10 @@ class CompactionTest {
         configureTopic("cleanup.policy", "compact,delete");
         commitRounds(5);
         cluster.scheduler.runForMs(10_000);
-        assertThat(readRecords(first)).hasSize(KEY_COUNT);
+        assertThat(first.readRecords()).hasSize(KEY_COUNT);
 
         cluster.scheduler.runForMs(10_000);
-        assertThat(readRecords(first)).isEmpty();
+        assertThat(first.readRecords()).isEmpty();
     }
 
     @Test
@@ -71,10 +69,10 @@ class CompactionTest {
         configureTopic("min.compaction.lag.ms", "20000");
         commitRounds(5);
         cluster.scheduler.runForMs(19_000);
-        assertThat(readRecords(first)).hasSize(5 * KEY_COUNT);
+        assertThat(first.readRecords()).hasSize(5 * KEY_COUNT);
 
         cluster.scheduler.runForMs(6_000);
-        assertThat(readRecords(first)).hasSize(KEY_COUNT);
+        assertThat(first.readRecords()).hasSize(KEY_COUNT);
     }
 
     @Test
@@ -84,11 +82,11 @@ class CompactionTest {
         cluster.scheduler.runForMs(10_000);
         cluster.commitValues(encodeRecord(0, 1));
         cluster.scheduler.runForMs(10_000);
-        assertThat(readRecords(first)).hasSize(KEY_COUNT + 1);
+        assertThat(first.readRecords()).hasSize(KEY_COUNT + 1);
 
         configureTopic("max.compaction.lag.ms", "10000");
         cluster.scheduler.runForMs(3_000);
-        assertThat(readRecords(first)).hasSize(KEY_COUNT);
+        assertThat(first.readRecords()).hasSize(KEY_COUNT);
     }
 
     @Test
@@ -96,22 +94,22 @@ class CompactionTest {
         configureTopic("delete.retention.ms", "20000");
         cluster.commitValues(OLD_VALUE, DELETION, encodeRecord(0, TOMBSTONE));
         cluster.scheduler.runForMs(20_000);
-        assertThat(readRecords(first)).containsExactly(DELETION, encodeRecord(0, TOMBSTONE));
+        assertThat(first.readRecords()).containsExactly(DELETION, encodeRecord(0, TOMBSTONE));
 
         cluster.scheduler.runForMs(15_000);
-        assertThat(readRecords(first)).containsExactly(encodeRecord(0, TOMBSTONE));
+        assertThat(first.readRecords()).containsExactly(encodeRecord(0, TOMBSTONE));
     }
 
     @Test
     void keepsATombstoneUntilAnAbsentReplicaHasAppliedIt() {
         deleteKeyWithoutThird();
-        assertThat(readRecords(first)).contains(DELETION).doesNotContain(OLD_VALUE);
+        assertThat(first.readRecords()).contains(DELETION).doesNotContain(OLD_VALUE);
 
         third.start();
         cluster.publishImage();
         cluster.scheduler.runForMs(60_000);
         for (TestBroker broker : List.of(first, second, third)) {
-            assertThat(readRecords(broker)).hasSize(KEY_COUNT).doesNotContain(DELETION, OLD_VALUE);
+            assertThat(broker.readRecords()).hasSize(KEY_COUNT).doesNotContain(DELETION, OLD_VALUE);
         }
     }
 
@@ -125,7 +123,7 @@ class CompactionTest {
         cluster.waitForCatchUp(3);
         cluster.waitUntil(third.getLog().getRanges()::isComplete);
         cluster.scheduler.runForMs(20_000);
-        assertThat(readRecords(third)).contains(OLD_VALUE);
+        assertThat(third.readRecords()).contains(OLD_VALUE);
         third.renewsLease = true;
 
         assertTombstoneStaysFor(15_000, List.of(first, second, third));
@@ -158,14 +156,14 @@ class CompactionTest {
         cluster.commitValues(OLD_VALUE, DELETION);
         commitRounds(1);
         cluster.scheduler.runForMs(30_000);
-        assertThat(readRecords(third)).contains(OLD_VALUE);
+        assertThat(third.readRecords()).contains(OLD_VALUE);
     }
 
     private void assertTombstoneStaysFor(long durationMs, List<TestBroker> brokers) {
         cluster.scheduler.runForMs(durationMs);
-        brokers.forEach(broker -> assertThat(readRecords(broker)).contains(DELETION));
+        brokers.forEach(broker -> assertThat(broker.readRecords()).contains(DELETION));
         cluster.scheduler.runForMs(60_000);
-        brokers.forEach(broker -> assertThat(readRecords(broker)).doesNotContain(DELETION, OLD_VALUE));
+        brokers.forEach(broker -> assertThat(broker.readRecords()).doesNotContain(DELETION, OLD_VALUE));
     }
 
     @Test
@@ -188,7 +186,7 @@ class CompactionTest {
         assertThat(third.getLog().getRanges().listHeldRanges())
                 .map(held -> held.times().compaction().cleanOffset())
                 .containsOnly(1L, 2L + 3 * KEY_COUNT);
-        assertThat(readRecords(first)).contains(DELETION);
+        assertThat(first.readRecords()).contains(DELETION);
     }
 
     /** The smaller key map is full several times within the absent range. */
@@ -213,12 +211,12 @@ class CompactionTest {
         assertThat(third.getLog().getRanges().isComplete()).isFalse();
         assertThat(third.getLog().getRanges().getCleanOffset())
                 .isEqualTo(first.getLog().getEndOffset());
-        assertThat(readRecords(first)).contains(DELETION);
+        assertThat(first.readRecords()).contains(DELETION);
         completeThird();
-        assertThat(readRecords(third))
+        assertThat(third.readRecords())
                 .contains(encodeRecord(DELETED_KEY + 1, 1))
                 .doesNotContain(OLD_VALUE)
-                .isEqualTo(readRecords(first));
+                .isEqualTo(first.readRecords());
     }
 
     @Test
@@ -254,7 +252,7 @@ class CompactionTest {
         assertThat(third.directory.getHealth()).isEqualTo(DirectoryHealth.FULL);
         assertThat(third.getLog().getRanges().findStaleRange(0)).isNull();
         completeThird();
-        assertThat(readRecords(third)).doesNotContain(OLD_VALUE).isEqualTo(readRecords(first));
+        assertThat(third.readRecords()).doesNotContain(OLD_VALUE).isEqualTo(first.readRecords());
     }
 
     /** Leaves the third broker isolated. */
@@ -287,7 +285,7 @@ class CompactionTest {
         third.start();
         cluster.publishImage();
         cluster.waitForCatchUp(3);
-        assertThat(readRecords(third)).isEqualTo(readRecords(first));
+        assertThat(third.readRecords()).isEqualTo(first.readRecords());
     }
 
     @Test
@@ -318,7 +316,7 @@ class CompactionTest {
         cluster.replicas = List.of(1, 2);
         cluster.publishImage(1, 2);
         cluster.scheduler.runForMs(30_000);
-        assertThat(readRecords(first)).doesNotContain(DELETION);
+        assertThat(first.readRecords()).doesNotContain(DELETION);
 
         cluster.replicas = List.of(1, 2, 3);
         third.start();
@@ -334,7 +332,7 @@ class CompactionTest {
 
         cluster.network.unblockAllLinks();
         cluster.waitForCatchUp(3);
-        assertThat(readRecords(third)).isEqualTo(readRecords(first));
+        assertThat(third.readRecords()).isEqualTo(first.readRecords());
     }
 
     /** Only the second broker has a lease for a purge, so no leader could mark the restored range as stale. */
@@ -355,9 +353,9 @@ class CompactionTest {
         cluster.electLeader(1, List.of(1, 2, 3));
         cluster.waitForCatchUp(3);
 
-        assertThat(readRecords(third)).contains(OLD_VALUE);
+        assertThat(third.readRecords()).contains(OLD_VALUE);
         List.of(first, second, third)
-                .forEach(broker -> assertThat(readRecords(broker)).contains(DELETION));
+                .forEach(broker -> assertThat(broker.readRecords()).contains(DELETION));
     }
 
     @Test
@@ -365,13 +363,13 @@ class CompactionTest {
         keepValueOnlyOnThird();
         compactThirdWithoutWitness();
         cluster.scheduler.runForMs(60_000);
-        assertThat(readRecords(first)).contains(DELETION);
+        assertThat(first.readRecords()).contains(DELETION);
 
         third.witnessSequence = third.directory.getDurableSequence();
         cluster.publishImage();
         cluster.scheduler.runForMs(35_000);
         List.of(first, second, third)
-                .forEach(broker -> assertThat(readRecords(broker)).doesNotContain(DELETION));
+                .forEach(broker -> assertThat(broker.readRecords()).doesNotContain(DELETION));
     }
 
     private void compactThirdWithoutWitness() {
@@ -379,7 +377,7 @@ class CompactionTest {
         cluster.publishImage();
         third.renewsLease = true;
         cluster.scheduler.runForMs(5_000);
-        assertThat(readRecords(third)).doesNotContain(OLD_VALUE);
+        assertThat(third.readRecords()).doesNotContain(OLD_VALUE);
     }
 
     @Test
@@ -432,7 +430,7 @@ class CompactionTest {
         first.fenced = false;
         cluster.publishImage();
         cluster.waitUntil(second.getLog().getRanges()::isComplete);
-        assertThat(readRecords(second)).contains(DELETION).doesNotContain(OLD_VALUE);
+        assertThat(second.readRecords()).contains(DELETION).doesNotContain(OLD_VALUE);
     }
 
     @Test
@@ -479,7 +477,7 @@ class CompactionTest {
         cluster.replicas = List.of(1, 2);
         cluster.publishImage(1, 2);
         cluster.scheduler.runForMs(40_000);
-        assertThat(readRecords(first)).doesNotContain(DELETION, OLD_VALUE);
+        assertThat(first.readRecords()).doesNotContain(DELETION, OLD_VALUE);
     }
 
     private void configureTopic(String settingName, String value) {
@@ -493,26 +491,5 @@ class CompactionTest {
         cluster.commitValues(IntStream.range(0, roundCount * KEY_COUNT)
                 .mapToLong(index -> encodeRecord(index % KEY_COUNT, index / KEY_COUNT))
                 .toArray());
-    }
-
-    private List<Long> readRecords(TestBroker broker) {
-        List<Long> records = new ArrayList<>();
-        long[] nextOffset = {broker.getPartition().getLogStartOffset()};
-        long deadlineMs = cluster.scheduler.getNowMs() + 10_000;
-        while (nextOffset[0] < broker.getPartition().getHighWatermark()) {
-            assertThat(cluster.scheduler.getNowMs()).isLessThan(deadlineMs);
-            broker.getPartition().read(nextOffset[0], 1 << 20, true, (source, startIndex, length, endOffset) -> {
-                for (int index = startIndex;
-                        index < startIndex + length;
-                        index += RecordBatches.getSize(source, index)) {
-                    if (!RecordBatches.isGap(source, index)) {
-                        records.add(source.getLong(index + RecordBatches.HEADER_SIZE));
-                    }
-                }
-                nextOffset[0] = endOffset;
-            });
-            cluster.scheduler.runForMs(1);
-        }
-        return records;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.StorageConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -70,13 +71,57 @@ class FullDirectoryCompactionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "full-directory-cannot-rewrite-large-segments", withExceptions = AssertionError.class)
     void compactsLargeSegmentsFromBeforeTheTopicWasCompacted() {
         configureTopic(Map.of("segment.bytes", "200000"));
         commitHalfSupersededKeys();
         configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
 
         assertCompactionFreesDirectories(600);
+    }
+
+    @Test
+    void keepsTheLastValuesOfLargeSegmentsAcrossCrashesBetweenTheirParts() {
+        configureTopic(Map.of("segment.bytes", "200000"));
+        commitHalfSupersededKeys();
+        configureTopic(Map.of(
+                "cleanup.policy",
+                "compact",
+                "segment.bytes",
+                "200000",
+                "segment.ms",
+                "5000",
+                "min.cleanable.dirty.ratio",
+                "0"));
+        fillDirectories();
+        replicas.forEach(broker -> broker.renewsLease = true);
+
+        for (int crashCount = 0; crashCount < 3; crashCount++) {
+            int rangeCount = third.getLog().getRanges().listHeldRanges().size();
+            cluster.waitUntil(() -> third.getLog().getRanges().listHeldRanges().size() > rangeCount + 1);
+            third.crash();
+            third.start();
+            cluster.publishImage();
+        }
+        cluster.scheduler.runForMs(60_000);
+
+        assertThat(third.directory.getHealth()).isEqualTo(DirectoryHealth.HEALTHY);
+        assertThat(third.readRecords())
+                .isEqualTo(IntStream.range(0, 1_000)
+                        .mapToObj(key -> encodeRecord(key, 0))
+                        .toList());
+    }
+
+    @Test
+    @ExpectedToFail(value = "full-directory-cannot-rewrite-large-segments", withExceptions = AssertionError.class)
+    void compactsLargeSegmentsWhoseBatchesAreInSharedFiles() {
+        for (TestBroker broker : replicas) {
+            broker.storageConfig = broker.storageConfig.withSharing(new StorageConfig.Sharing(1, 0.01, 8, 1 << 24));
+            broker.crash();
+            broker.start();
+        }
+        cluster.electLeader(1, List.of(1, 2, 3));
+
+        compactsLargeSegmentsFromBeforeTheTopicWasCompacted();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.runflat.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.runflat.common.ClusterClock;
@@ -356,5 +358,27 @@ final class TestBroker {
             scheduler.runForMs(status == ReadStatus.OK ? 0 : 5);
         }
         return values.subList(0, (int) Math.min(values.size(), endOffset - startOffset));
+    }
+
+    /** Returns the values of the committed batches that are not gaps. */
+    List<Long> readRecords() {
+        List<Long> records = new ArrayList<>();
+        long[] nextOffset = {getPartition().getLogStartOffset()};
+        long deadlineMs = scheduler.getNowMs() + 10_000;
+        while (nextOffset[0] < getPartition().getHighWatermark()) {
+            assertThat(scheduler.getNowMs()).isLessThan(deadlineMs);
+            getPartition().read(nextOffset[0], 1 << 20, true, (source, startIndex, length, endOffset) -> {
+                for (int index = startIndex;
+                        index < startIndex + length;
+                        index += RecordBatches.getSize(source, index)) {
+                    if (!RecordBatches.isGap(source, index)) {
+                        records.add(source.getLong(index + RecordBatches.HEADER_SIZE));
+                    }
+                }
+                nextOffset[0] = endOffset;
+            });
+            scheduler.runForMs(1);
+        }
+        return records;
     }
 }

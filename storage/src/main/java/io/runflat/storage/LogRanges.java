@@ -60,6 +60,9 @@ public interface LogRanges {
      */
     long getMaxSegmentBytes();
 
+    /** Returns whether replacing a suffix of the held {@code range} would free its space. */
+    boolean canFreeSuffix(OffsetRange range);
+
     /** Tells the expiry listener that compaction would leave {@code retention.bytes} after {@code endOffset}. */
     void reportExpiry(long endOffset);
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.RecordBatches;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.FileSystem.OpenMode;
 import io.runflat.storage.directory.DirectoryInspection;
 import io.runflat.storage.log.InspectedLog;
 import java.io.IOException;
@@ -80,6 +82,26 @@ final class DirectoryInspectionTest {
 
         assertThat(corruptOffsets).startsWith(0L);
         assertThat(verifiedOffsets).isEmpty();
+    }
+
+    @Test
+    void segmentWithATruncatedSuffixIsIntact() throws IOException {
+        PartitionLog log = storage.createLog(0);
+        List<TestBatch> batches = storage.appendCommittedBatches(log, BATCH_COUNT, 333);
+        storage.scheduler.runForMs(10_000);
+        Path path = storage.listFiles(".log").getFirst();
+        storage.repairRange(log, batches.subList(20, BATCH_COUNT));
+        storage.scheduler.runForMs(1_000);
+        storage.closeDirectory();
+        try (FileHandle file = storage.fileSystem.openFile(path, OpenMode.BUFFERED_READ)) {
+            assertThat(file.getSize()).isLessThan(333L * BATCH_COUNT / 2);
+        }
+
+        inspectDirectory().logs().getFirst().visitMissingRanges(createVisitor());
+        visitBatches(inspectDirectory().logs().getFirst(), 0);
+
+        assertThat(corruptOffsets).isEmpty();
+        assertThat(verifiedOffsets).hasSize(BATCH_COUNT);
     }
 
     @Test

@@ -107,6 +107,30 @@ final class LogRangesTest {
     }
 
     @Test
+    void replacedSuffixIsTruncatedOnlyOnceItsReplacementIsDurable() {
+        storage.scheduler.runForMs(10_000);
+        storage.closeDirectory();
+        storage.startDirectory();
+        LogRanges ranges = storage.findLog(0).getRanges();
+        int endOffset = (int) ranges.listHeldRanges().getFirst().range().endOffset();
+        storage.walLoop.setStalled(true);
+        RangeWriter writer = ranges.createWriter(10, endOffset, WorkClass.COMPACTION);
+        writer.appendData(TestBatch.encodeBatches(batches.subList(10, endOffset)), () -> {});
+        writer.commitRange(null, _ -> {});
+        storage.scheduler.runUntil(ranges::hasUndurableReplacement, 1_000);
+        long usableBytes = storage.fileSystem.getUsableBytes(SimulatedStorage.PATH);
+
+        storage.scheduler.runForMs(500);
+        assertThat(storage.fileSystem.getUsableBytes(SimulatedStorage.PATH)).isEqualTo(usableBytes);
+
+        storage.walLoop.setStalled(false);
+        storage.scheduler.runForMs(500);
+        assertThat(storage.fileSystem.getUsableBytes(SimulatedStorage.PATH)).isGreaterThan(usableBytes);
+        storage.restartAfterPowerLoss();
+        storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    @Test
     void absentBytesDoNotCountForRetention() {
         target.skipTo(source.createCommittedSnapshot(), 1 << 20, 0);
         storage.appendCommittedBatches(target, 100, BATCH_SIZE);

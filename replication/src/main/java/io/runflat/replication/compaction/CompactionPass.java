@@ -21,6 +21,7 @@ import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.storage.WorkClass;
 import io.runflat.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -55,6 +56,10 @@ final class CompactionPass {
     private final Consumer<Boolean> callback;
     private final int generation;
     private int rangeIndex;
+
+    /** The index after the parts that {@link #splitRange} last inserted. */
+    private int partsEndIndex;
+
     private long mapEndOffset;
     private @Nullable OutputSegment segment;
     private @Nullable ScheduledTask stepTimeout;
@@ -83,7 +88,7 @@ final class CompactionPass {
         this.config = replica.getTopic().config();
         this.planTimeNanos = loop.getClock().getMonotonicNanos();
         this.planEndOffset = log.getCommittedOffset();
-        this.ranges = plan.ranges();
+        this.ranges = new ArrayList<>(plan.ranges());
         this.compactor = worker.createCompactor(plan);
         this.peerReader = new PeerBatchReader(replica, transport);
         this.callback = callback;
@@ -281,8 +286,12 @@ final class CompactionPass {
             segment = target;
             target.addOutput(input, output);
             worker.writtenBytes.add(output.batches().readableBytes());
+            if (chunk.endOffset() < input.range().endOffset() && target.tryBufferBatches(output.batches())) {
+                rewriteChunk(chunk.endOffset());
+                return;
+            }
             target.writer.setWorkClass(worker.getWorkClass());
-            target.writer.appendData(output.batches(), () -> {
+            target.appendBatches(output.batches(), () -> {
                 if (target.writer.getEndOffset() != chunk.endOffset()) {
                     skipRange(target);
                 } else if (chunk.endOffset() < input.range().endOffset()) {
@@ -295,7 +304,7 @@ final class CompactionPass {
         });
     }
 
-    /** The output of a later range may fit into the reserve of a full directory, and its replacement frees space. */
+    /** The output of a part or of a later range may fit into the reserve of a full directory, and its replacement frees space. */
     private void skipRange(OutputSegment current) {
         if (!isDirectoryFull() || !isLagging()) {
             finishPass(false);
@@ -303,9 +312,45 @@ final class CompactionPass {
         }
         current.writer.abortRange();
         segment = null;
+        HeldRange input = ranges.get(rangeIndex);
+        if (rangeIndex >= partsEndIndex
+                && input.sizeBytes() > log.getRanges().getMaxSegmentBytes()
+                && log.getRanges().canFreeSuffix(input.range())) {
+            splitRange(new ArrayList<>(), input.range().startOffset());
+            return;
+        }
         hasSkippedRange = true;
-        rangeIndex++;
+        // The earlier parts of a range would free nothing.
+        rangeIndex = Math.max(rangeIndex + 1, partsEndIndex);
         startRange();
+    }
+
+    /**
+     * Divides the current range into parts whose output fits into one segment, and rewrites them last first, so that each
+     * replacement truncates the file. The size of a part is that of its output.
+     */
+    private void splitRange(List<HeldRange> parts, long offset) {
+        HeldRange input = ranges.get(rangeIndex);
+        processChunk(offset, compactor::filterBatches, (chunk, output) -> {
+            long startOffset = chunk.startOffset();
+            long sizeBytes = output.batches().readableBytes();
+            if (!parts.isEmpty()
+                    && parts.getLast().sizeBytes() + sizeBytes
+                            <= log.getRanges().getMaxSegmentBytes()) {
+                HeldRange previous = parts.removeLast();
+                startOffset = previous.range().startOffset();
+                sizeBytes += previous.sizeBytes();
+            }
+            parts.add(new HeldRange(new OffsetRange(startOffset, chunk.endOffset()), sizeBytes, input.times()));
+            if (chunk.endOffset() < input.range().endOffset()) {
+                splitRange(parts, chunk.endOffset());
+            } else {
+                ranges.remove(rangeIndex);
+                ranges.addAll(rangeIndex, parts.reversed());
+                partsEndIndex = rangeIndex + parts.size();
+                startRange();
+            }
+        });
     }
 
     private boolean isPolicyUnchanged() {

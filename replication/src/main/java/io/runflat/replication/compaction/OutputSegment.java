@@ -1,5 +1,8 @@
 package io.runflat.replication.compaction;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.runflat.common.file.FileSystem;
 import io.runflat.metadata.CleanupPolicy;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.CompactionState;
@@ -12,7 +15,11 @@ final class OutputSegment {
     /** A merged segment takes the latest times of its inputs. Inputs must share one of this many intervals per retention time. */
     private static final int INTERVALS_PER_RETENTION = 4;
 
+    /** Each append is padded to a block, so small ones could take more space than their input. */
+    private static final int MIN_APPEND_BYTES = 16 * FileSystem.BLOCK_SIZE;
+
     final RangeWriter writer;
+    private final ByteBuf bufferedBatches = Unpooled.buffer(0);
     private final CompactionPlan plan;
     private final TopicConfig config;
     private final CleanupPolicy policy;
@@ -46,6 +53,23 @@ final class OutputSegment {
             tombstoneTimeMs = Math.max(tombstoneTimeMs, state.tombstoneTimeMs());
         }
         hasNewTombstones |= output.hasNewTombstones();
+    }
+
+    /** Returns whether {@code batches} were small enough to be kept for the next append. */
+    boolean tryBufferBatches(ByteBuf batches) {
+        boolean fitsIntoBuffer = batches.readableBytes() < MIN_APPEND_BYTES - bufferedBatches.readableBytes();
+        if (fitsIntoBuffer) {
+            bufferedBatches.writeBytes(batches);
+        }
+        return fitsIntoBuffer;
+    }
+
+    /** Appends the buffered batches and then {@code batches}. */
+    void appendBatches(ByteBuf batches, Runnable onWritten) {
+        ByteBuf data = Unpooled.wrappedBuffer(bufferedBatches.retain(), batches.retain());
+        writer.appendData(data, onWritten);
+        data.release();
+        bufferedBatches.clear();
     }
 
     /** Returns whether {@code next} fits, and would postpone no expiration by more than one interval. */

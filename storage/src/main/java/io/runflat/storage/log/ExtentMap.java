@@ -107,9 +107,27 @@ final class ExtentMap {
     }
 
     boolean usesSegment(Segment segment) {
+        return usesSegmentFrom(segment, segment.baseOffset());
+    }
+
+    private boolean usesSegmentFrom(Segment segment, long offset) {
         return (flushTarget != null && flushTarget.id() == segment.id())
-                || listExtents(segment.baseOffset(), segment.endOffset()).stream()
-                        .anyMatch(extent -> hasSegment(extent, segment));
+                || listExtents(offset, segment.endOffset()).stream().anyMatch(extent -> hasSegment(extent, segment));
+    }
+
+    /**
+     * Returns the held extent that ends at {@code endOffset}, if its file contains its batches and nothing that is needed after
+     * them.
+     */
+    @Nullable
+    Extent findTruncatableExtent(long endOffset) {
+        Extent extent = extentsByEndOffset.get(endOffset);
+        return extent != null
+                        && extent.isHeld()
+                        && !extent.segment().hasReferences()
+                        && !usesSegmentFrom(extent.segment(), endOffset)
+                ? extent
+                : null;
     }
 
     /** Returns the segment that a flush from {@code offset} may extend. */

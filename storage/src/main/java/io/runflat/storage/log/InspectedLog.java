@@ -74,7 +74,7 @@ public final class InspectedLog {
                 while (offset < extent.endOffset()) {
                     offset = visitHole(offset, extent.endOffset(), visitor);
                 }
-            } else if (!reader.hasCompleteFile(extent.segment())) {
+            } else if (!reader.hasCompleteFile(extent)) {
                 visitor.visitCorruptRange(offset, extent.endOffset());
             }
         }

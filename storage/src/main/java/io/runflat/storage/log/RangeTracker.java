@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.CodeProbes;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.CompactionState;
+import io.runflat.storage.EpochHistory;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.OffsetRange;
@@ -134,6 +135,11 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
+    public boolean canFreeSuffix(OffsetRange range) {
+        return state.extents.findTruncatableExtent(range.endOffset()) != null;
+    }
+
+    @Override
     public void reportExpiry(long endOffset) {
         if (endOffset > state.getStartOffset()) {
             log.reportExpiry(endOffset);
@@ -205,17 +211,31 @@ final class RangeTracker implements LogRanges {
         return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().range().startOffset();
     }
 
+    private void truncateFile(Extent extent) {
+        DirectoryServices services = log.shard.services;
+        EpochHistory epochs = state.epochs.createCopy();
+        services.context()
+                .background()
+                .submitTask(0, () -> services.segmentWriter().truncateFile(extent, epochs));
+    }
+
     private void publishReplacement(Replacement replacement, Runnable onDurable) {
         CodeProbes.recordHit("storage.range_replaced");
         retainAbsentOffset();
         log.recordRemovalOfDamage();
         List<Segment> unused = state.replaceRange(replacement);
+        long baseOffset = replacement.segment().baseOffset();
+        // Determined now, because a later replacement may not be durable at the barrier.
+        Extent prefix = state.extents.findTruncatableExtent(baseOffset);
         log.journal.logMutation(EntryHeader.Type.REPLACE, replacement.encodeReplacement(Unpooled.buffer()));
         coldReader.removeWindows(
                 replacement.segment().baseOffset(), replacement.segment().endOffset());
         log.shard.submitter.submitBarrier(() -> {
             // Separate from retention's deletions, which on a full disk may run before their WAL entries are durable.
             log.shard.services.segmentFiles().deleteSegments(unused);
+            if (prefix != null && baseOffset < prefix.segment().endOffset()) {
+                truncateFile(prefix);
+            }
             releaseAbsentOffset();
             onDurable.run();
         });

@@ -182,6 +182,7 @@ final class ReplacementWriter implements RangeWriter {
      * shared files, its space is freed only after the copies of older segments, so the space for those stays too.
      */
     private boolean fitsIntoReserve(int sizeBytes, @Nullable Segment input) throws IOException {
+        services.segmentFiles().deleteQueuedFiles();
         long usableBytes = services.context()
                 .fileSystem()
                 .getUsableBytes(services.context().path());

@@ -132,7 +132,7 @@ public record Segment(
         return hasReferences() || batchBytes > endPosition;
     }
 
-    boolean hasReferences() {
+    public boolean hasReferences() {
         return sharedBytes > 0;
     }
 

@@ -199,11 +199,25 @@ public final class SegmentFiles {
         filesToDelete.addAll(paths);
     }
 
+    /** Completes the queued deletions, for a write that needs their space. */
+    public void deleteQueuedFiles() throws IOException {
+        while (!filesToDelete.isEmpty()) {
+            deleteFile(filesToDelete.remove());
+            context.background().getLoop().recordProgress();
+        }
+    }
+
     private void deleteNextFile() throws IOException {
-        Path path = filesToDelete.remove();
+        Path path = filesToDelete.poll();
         if (!filesToDelete.isEmpty()) {
             context.background().submitTask(0, this::deleteNextFile);
         }
+        if (path != null) {
+            deleteFile(path);
+        }
+    }
+
+    private void deleteFile(Path path) throws IOException {
         unsyncedFiles.remove(path);
         context.fileSystem().deleteIfExists(path);
     }

@@ -75,11 +75,18 @@ public final class SegmentReader {
         }
     }
 
-    /** Returns whether the segment's file exists and is long enough. Blocks the calling thread. */
-    public boolean hasCompleteFile(Segment segment) throws IOException {
+    /** Returns whether the file of {@code extent} exists and is long enough. Blocks the calling thread. */
+    public boolean hasCompleteFile(Extent extent) throws IOException {
+        Segment segment = extent.segment();
+        // A replaced suffix may be truncated.
+        long minSizeBytes = extent.endOffset() == segment.endOffset()
+                ? segment.endPosition()
+                : SegmentIndex.loadIndex(context, segment, readBuffers.getFirst())
+                        .findLastEntry(extent.firstEntry(), entry -> entry.offset() < extent.endOffset())
+                        .position();
         try (FileHandle file =
                 StoredFiles.openIfReadable(context.fileSystem(), SegmentFiles.getDataPath(context, segment))) {
-            return file != null && file.getSize() >= segment.endPosition();
+            return file != null && file.getSize() >= minSizeBytes;
         }
     }
 

@@ -19,12 +19,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends to segment files, idempotently. A flush is not synced, because the WAL covers it until the next checkpoint. A copy
  * is synced before it replaces a range. Owned by the background loop.
  */
 public final class SegmentWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
+
     private final DirectoryContext context;
     private final SegmentFiles files;
     private final ByteBuffer staging;
@@ -85,6 +89,28 @@ public final class SegmentWriter {
                 segment,
                 next.id(),
                 index.findLastEntry(successor.firstEntry(), entry -> entry.offset() <= segment.endOffset()));
+    }
+
+    /** Frees the blocks after the last batch of {@code extent}, unless that is corrupt or the file is not writable. */
+    public void truncateFile(Extent extent, EpochHistory epochs) throws IOException {
+        long endPosition;
+        try (SegmentScanner scanner = new SegmentScanner(context, extent, epochs, readBuffer, staging.capacity())) {
+            scanner.seekToLastEntry(entry -> entry.offset() < extent.endOffset());
+            while (!scanner.isAtEnd()) {
+                if (!scanner.nextBatch(true)) {
+                    return;
+                }
+                context.background().getLoop().recordProgress();
+            }
+            endPosition = Blocks.alignUp(scanner.getNextPosition());
+        }
+        Path path = SegmentFiles.getDataPath(context, extent.segment());
+        try (FileHandle file = context.fileSystem().openFile(path, OpenMode.DIRECT_WRITE)) {
+            CodeProbes.recordHit("storage.segment_truncated");
+            file.truncate(endPosition);
+        } catch (AccessDeniedException e) {
+            LOGGER.warn("Permission to truncate {} is denied, so its replaced suffix stays allocated", path);
+        }
     }
 
     /** Returns the length of the prefix that {@link #appendCopy} accepts. Clips a gap batch at {@code limitOffset} in place. */
