@@ -14,6 +14,7 @@ One run each with three brokers and an unpaced producer on three cores, volumes 
 | After | 1,337 MiB, with refusals in between | 285 MiB | 12 MiB |
 
 **Still open.** Producers are not slowed down, so a log still exceeds the limit while they outrun the compaction thread. The disk can fill until the next pass. `RetentionTest.logThatOutrunsCompactionStaysNearRetentionBytes` is expected to fail.
+Refusing writes at that test's bound was rejected without an implementation: a pass becomes due only just below it, so a large log would refuse writes for most of each pass, even with free space.
 
 **Tests.** `RetentionTest`: `laggingLogIsDeletedBySizeWhileTheBackgroundBudgetIsExhausted` and the three `fullDirectory` tests.
 
