@@ -106,10 +106,10 @@ proctype broker(byte b; byte p; byte q) {
       :: mapEnd[b] == 0 && R(b, 0).held && !R(b, 1).held && R(b, 2).held ->
         mapEnd[b] = 3; mapLast[b] = (R(b, 2).hasRecord -> 2 : 0)
 #endif
-      /* Each replacement is atomic, and a crash may follow it. */
+      /* Each replacement is atomic, and a crash may follow it. The parts of a large segment are replaced last first. */
       :: R(b, 0).cleanOffset < mapEnd[b] ->
         R(b, 0).hasRecord = R(b, 0).hasRecord && mapLast[b] == 0; R(b, 0).cleanOffset = mapEnd[b]
-      :: mapLast[b] == 2 && R(b, 0).cleanOffset >= mapEnd[b] && R(b, 1).hasRecord -> R(b, 1).hasRecord = false
+      :: mapLast[b] == 2 && R(b, 1).hasRecord -> R(b, 1).hasRecord = false
       :: mapEnd[b] > 0 -> endPass(b)
       /* The answers of the peers may be arbitrarily old when the purge runs. */
       :: member[b] && HAS_EXPIRED(b) -> mayPurge[b] = true
