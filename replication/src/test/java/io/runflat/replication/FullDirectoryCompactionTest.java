@@ -72,6 +72,10 @@ class FullDirectoryCompactionTest {
 
     @Test
     void compactsLargeSegmentsFromBeforeTheTopicWasCompacted() {
+        assertLargeSegmentsAreCompacted();
+    }
+
+    private void assertLargeSegmentsAreCompacted() {
         configureTopic(Map.of("segment.bytes", "200000"));
         commitHalfSupersededKeys();
         configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
@@ -121,7 +125,7 @@ class FullDirectoryCompactionTest {
         }
         cluster.electLeader(1, List.of(1, 2, 3));
 
-        compactsLargeSegmentsFromBeforeTheTopicWasCompacted();
+        assertLargeSegmentsAreCompacted();
     }
 
     @Test
