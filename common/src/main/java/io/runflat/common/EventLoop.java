@@ -13,6 +13,7 @@ public interface EventLoop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /** If a task calls this, the loop polls its sockets before it runs {@code task}, even without a delay. */
     ScheduledTask scheduleNanos(long delayNanos, Runnable task);
 
     Clock getClock();

@@ -278,8 +278,8 @@ final class ActiveController {
                         responder.sendFailure(ControllerError.THROTTLING_QUOTA_EXCEEDED);
                         return;
                     }
-                    ResourceVersions.Access access = resourceVersions.createAccess(request);
-                    if (stamp.hasAge() && access.hasNewerChange(stamp.startTimeMs())) {
+                    ResourceVersions.Access access = resourceVersions.createAccess(request, stamp);
+                    if (stamp.hasAge() && access.hasNewerChange()) {
                         responder.sendFailure(ControllerError.SUPERSEDED);
                         return;
                     }
@@ -291,7 +291,7 @@ final class ActiveController {
                     long recordCount = writer.getRecordCount();
                     Supplier<@Nullable R> result = handler.apply(request);
                     if (writer.getWrittenVersion() > writer.getAppendedVersion()) {
-                        access.recordChanges(writer.getWrittenVersion(), stamp.startTimeMs());
+                        access.recordChanges(writer.getWrittenVersion());
                     }
                     responses.sendAfterBrokersApply(
                             responder,

@@ -44,17 +44,23 @@ final class ResourceVersions {
     private final long[] versions = new long[SLOT_COUNT];
     private final LatestTimes startTimes = new LatestTimes(SLOT_COUNT);
 
+    /** Like {@link #startTimes}, by resource and client connection. */
+    private final LatestTimes connectionStartTimes = new LatestTimes(SLOT_COUNT);
+
     ResourceVersions(MetadataState state, long initialVersion) {
         this.state = state;
         Arrays.fill(versions, initialVersion);
     }
 
     /** Call before {@code request} is applied, while the topics that it deletes have names. */
-    Access createAccess(ControllerRequest<?> request) {
-        Access access = new Access();
+    Access createAccess(ControllerRequest<?> request, RequestStamp stamp) {
+        Access access = new Access(stamp);
         switch (request) {
             case CreateTopicsRequest creation ->
-                creation.topics().forEach(topic -> access.addChange(getNameKey(topic.name())));
+                // The creation of an existing topic changes nothing, and clients rely on its error code.
+                creation.topics().stream()
+                        .filter(topic -> state.findTopic(topic.name()) == null)
+                        .forEach(topic -> access.addChange(getNameKey(topic.name())));
             case DeleteTopicsRequest deletion -> deletion.topicIds().forEach(id -> visitNameKey(id, access::addChange));
             case CreatePartitionsRequest growth ->
                 growth.topics().forEach(topic -> visitNameKey(topic.topicId(), access::addDependency));
@@ -114,9 +120,14 @@ final class ResourceVersions {
 
     /** The resources that one request depends on and changes. */
     final class Access {
+        private final RequestStamp stamp;
         private final List<String> changedKeys = new ArrayList<>();
         private long requiredVersion;
         private long latestStartTimeMs = Long.MIN_VALUE;
+
+        private Access(RequestStamp stamp) {
+            this.stamp = stamp;
+        }
 
         /** Returns the version that the sender must have known, so that the request overwrites no later decision. */
         long getRequiredVersion() {
@@ -124,20 +135,29 @@ final class ResourceVersions {
         }
 
         /** Returns whether a conflicting change may have been requested after the client of this request had timed out. */
-        boolean hasNewerChange(long startTimeMs) {
-            return latestStartTimeMs > startTimeMs + RequestOrigin.MAX_REORDERING_MS;
+        boolean hasNewerChange() {
+            return latestStartTimeMs > stamp.earliestStartMs() + RequestOrigin.MAX_REORDERING_MS;
         }
 
-        void recordChanges(long version, long startTimeMs) {
+        void recordChanges(long version) {
             for (String key : changedKeys) {
                 versions[getSlot(key)] = version;
-                startTimes.recordTime(key, startTimeMs);
+                startTimes.recordTime(key, stamp.latestStartMs());
+                connectionStartTimes.recordTime(getConnectionKey(key), stamp.latestStartMs());
             }
         }
 
         private void addDependency(String key) {
             requiredVersion = Math.max(requiredVersion, versions[getSlot(key)]);
-            latestStartTimeMs = Math.max(latestStartTimeMs, startTimes.getLatestTimeMs(key));
+            // The requests of one connection are in order, even if their arrival intervals overlap.
+            long startTimeMs = startTimes.getLatestTimeMs(key);
+            if (startTimeMs > connectionStartTimes.getLatestTimeMs(getConnectionKey(key))) {
+                latestStartTimeMs = Math.max(latestStartTimeMs, startTimeMs);
+            }
+        }
+
+        private String getConnectionKey(String key) {
+            return stamp.connectionId() + "/" + key;
         }
 
         private void addChange(String key) {

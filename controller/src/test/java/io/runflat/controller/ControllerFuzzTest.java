@@ -57,7 +57,11 @@ class ControllerFuzzTest extends FuzzTest {
         List<byte[]> seeds = new ArrayList<>();
         for (ControllerRequest<?> request : createRequests(fixture)) {
             seeds.add(FuzzMessage.encodeInput(encodeMessage(new ClientMessage.Request(
-                    1, formationId, fixture.cluster.getImage().version(), request, 0))));
+                    1,
+                    formationId,
+                    fixture.cluster.getImage().version(),
+                    request,
+                    new ClientMessage.RequestAge(0, 0, 1)))));
         }
         seeds.add(FuzzMessage.encodeInput(
                 encodeMessage(new ClientMessage.Subscription(formationId, 2)),

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
+import io.runflat.common.SocketPollTracker;
 import io.runflat.common.TopicId;
+import io.runflat.controller.client.ArrivalInterval;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
@@ -33,6 +35,7 @@ class DelayedAdminRequestTest {
     private final TestBroker broker = cluster.getBroker(1);
     private final EventLoop callbackLoop = broker.process.createLoop("shard");
     private final AtomicBoolean clientConnected = new AtomicBoolean(true);
+    private long connectionCount;
 
     @Test
     void refusesRequestThatAPausedBrokerReadsAfterItsFencing() {
@@ -69,7 +72,7 @@ class DelayedAdminRequestTest {
         long nowNanos = broker.process.getMonotonicNanos();
 
         assertRefused(forwardRequest(
-                createAlteration(1_000), new RequestOrigin(nowNanos, nowNanos - suspensionNanos, 0, 0, () -> true)));
+                createAlteration(1_000), createOrigin(nowNanos, new ArrivalInterval(suspensionNanos, nowNanos))));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
@@ -236,7 +239,7 @@ class DelayedAdminRequestTest {
         long readNanos = waitsInSocket ? broker.process.getMonotonicNanos() : arrivalNanos;
 
         assertRefused(forwardRequest(
-                createAlteration(1_000), new RequestOrigin(readNanos, readNanos - arrivalNanos, 0, 0, () -> true)));
+                createAlteration(1_000), createOrigin(readNanos, new ArrivalInterval(arrivalNanos, readNanos))));
         assertThat(getRetentionMs()).isEqualTo(2_000);
     }
 
@@ -252,18 +255,56 @@ class DelayedAdminRequestTest {
 
     /** The request is in the socket from the start of the pause, which is too short for a fencing. */
     @Test
-    @ExpectedToFail(value = "timed-out-request-in-paused-broker", withExceptions = AssertionError.class)
     void refusesRequestOfAConnectedClientThatWaitedDuringAShortPause() {
+        var polls = new SocketPollTracker(callbackLoop);
         broker.process.pause();
         cluster.scheduler.runForMs(1_100);
         var newer = forwardThroughBroker(2, createAlteration(2_000));
         cluster.scheduler.runForMs(100);
-        broker.process.resume();
+        RequestOrigin origin = resumeBroker(polls);
         assertSucceeds(newer);
 
-        getError(forwardRequest(createAlteration(1_000), createOrigin()));
+        assertRefused(forwardRequest(createAlteration(1_000), origin));
 
         assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
+    void appliesPipelinedRequestsThatWaitedDuringAShortPause() {
+        RequestOrigin origin = waitInPausedBroker();
+
+        assertSucceeds(forwardRequest(createAlteration(1_000), origin));
+        assertSucceeds(forwardRequest(createAlteration(2_000), origin));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+        assertSucceeds(forwardRequest(createAlteration(3_000), createOrigin()));
+        assertThat(getRetentionMs()).isEqualTo(3_000);
+    }
+
+    @Test
+    void refusesTheSecondOfTwoRequestsWhoseOrderInAPauseIsUnknown() {
+        RequestOrigin newer = waitInPausedBroker();
+        assertSucceeds(forwardRequest(createAlteration(2_000), newer));
+
+        assertRefused(forwardRequest(createAlteration(1_000), createOrigin(newer.readTimeNanos(), newer.arrival())));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
+    void reportsAnExistingTopicToACreationThatWaitedDuringAShortPause() {
+        RequestOrigin origin = waitInPausedBroker();
+        cluster.createPartition("events", 2, 3, 4);
+
+        var response = cluster.scheduler.runUntilComplete(
+                forwardRequest(TestCluster.createTopicRequest("events", 2, 3, 4), origin));
+
+        assertThat(response.results().getFirst().outcome().error()).isEqualTo(ControllerError.TOPIC_ALREADY_EXISTS);
+    }
+
+    private RequestOrigin waitInPausedBroker() {
+        var polls = new SocketPollTracker(callbackLoop);
+        broker.process.pause();
+        cluster.scheduler.runForMs(1_200);
+        return resumeBroker(polls);
     }
 
     @Test
@@ -280,14 +321,28 @@ class DelayedAdminRequestTest {
 
     private <R> CompletableFuture<R> forwardThroughBroker(int brokerId, ControllerRequest<R> request) {
         TestBroker sender = cluster.getBroker(brokerId);
-        RequestOrigin origin = new RequestOrigin(sender.process.getMonotonicNanos(), 0, 0, 0, () -> true);
+        long nowNanos = sender.process.getMonotonicNanos();
+        RequestOrigin origin = createOrigin(nowNanos, ArrivalInterval.createExact(nowNanos));
         CompletableFuture<R> response = new CompletableFuture<>();
         sender.lifecycle.getChannel().forward(request, origin, 20_000, callbackLoop, response::complete);
         return response;
     }
 
     private RequestOrigin createOrigin() {
-        return new RequestOrigin(broker.process.getMonotonicNanos(), 0, 0, 0, clientConnected::get);
+        long nowNanos = broker.process.getMonotonicNanos();
+        return createOrigin(nowNanos, ArrivalInterval.createExact(nowNanos));
+    }
+
+    /** Each origin has its own connection. */
+    private RequestOrigin createOrigin(long readNanos, ArrivalInterval arrival) {
+        return new RequestOrigin(readNanos, arrival, 0, 0, connectionCount++, clientConnected::get);
+    }
+
+    /** Returns the origin of a request that the resumed broker reads first, without the kernel's receive time. */
+    private RequestOrigin resumeBroker(SocketPollTracker polls) {
+        broker.process.resume();
+        long nowNanos = broker.process.getMonotonicNanos();
+        return createOrigin(nowNanos, new ArrivalInterval(nowNanos - polls.getReadDelayNanos(nowNanos), nowNanos));
     }
 
     /** Returns a supplier for a request that is read at its call, on a connection that is silent from now on. */
@@ -297,7 +352,13 @@ class DelayedAdminRequestTest {
         cluster.scheduler.runForMs(30_000);
         return () -> {
             long nowNanos = broker.process.getMonotonicNanos();
-            return new RequestOrigin(nowNanos, 0, nowNanos - startNanos, startVersion, clientConnected::get);
+            return new RequestOrigin(
+                    nowNanos,
+                    ArrivalInterval.createExact(nowNanos),
+                    nowNanos - startNanos,
+                    startVersion,
+                    connectionCount++,
+                    clientConnected::get);
         };
     }
 

@@ -87,11 +87,16 @@ final class LateCommitFilter {
             QueuedWrite queued = queue.element();
             Write write = queued.write();
             RequestOrigin request = write.origin().request();
-            boolean conflicting = hasConflict(write, getSilenceStartMs(request));
+            boolean connected = request.isConnected().getAsBoolean();
+            // A client that has closed may have received none of the responses that shortened the silence.
+            long earliestSendMs = connected
+                    ? getSilenceStartMs(request)
+                    : Math.max(connection.getSilenceStartMs(), toClusterTimeMs(request.acceptTimeNanos()));
+            boolean conflicting = hasConflict(write, earliestSendMs);
             long delayNanos = request.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
             // A consumer may exit without waiting for its last commit. An admin client waits for its deletion.
             boolean needsConnection = conflicting || write.kind() != WriteKind.COMMIT;
-            if ((needsConnection && !request.isConnected().getAsBoolean()) || (conflicting && isOvertaken(write))) {
+            if (needsConnection && (!connected || isOvertaken(write))) {
                 queued.onDropped().run();
             } else if (conflicting && delayNanos > 0) {
                 loop.scheduleNanos(delayNanos, () -> drainQueue(connection, queue));
@@ -121,9 +126,7 @@ final class LateCommitFilter {
 
     /** Returns whether {@code write} has waited in this broker during a newer one. Its client may have timed out without closing. */
     private boolean isOvertaken(Write write) {
-        RequestOrigin request = write.origin().request();
-        long concurrencyEndMs =
-                toClusterTimeMs(request.readTimeNanos() - request.readDelayNanos()) + RequestOrigin.MAX_REORDERING_MS;
+        long concurrencyEndMs = toClusterTimeMs(write.origin().request().getConcurrencyEndNanos());
         return clock.estimateWriteTimeMs() > concurrencyEndMs && hasConflict(write, concurrencyEndMs);
     }
 

@@ -6,6 +6,7 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
+import io.runflat.controller.client.ArrivalInterval;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.ControllerRequest;
@@ -238,7 +239,8 @@ public final class GroupCluster {
 
     /** Each broker's monotonic clock has its own origin. */
     private RequestOrigin createRequestOrigin(int brokerId) {
-        return new RequestOrigin(processes.get(brokerId).getMonotonicNanos(), 0, 0, 0, () -> true);
+        long nowNanos = processes.get(brokerId).getMonotonicNanos();
+        return new RequestOrigin(nowNanos, ArrivalInterval.createExact(nowNanos), 0, 0, nowNanos, () -> true);
     }
 
     /** Commits as a client that is not a member. */

@@ -42,6 +42,7 @@ public abstract class InMemoryPartition implements Partition {
     protected final int brokerId;
     protected final EventLoop loop;
     protected long highWatermark;
+    protected long lastAppendNanos = Long.MIN_VALUE;
     private final PartitionId id;
 
     protected InMemoryPartition(PartitionId id, int brokerId, EventLoop loop, List<ByteBuf> batches) {
@@ -53,6 +54,11 @@ public abstract class InMemoryPartition implements Partition {
 
     public void notifyListeners() {
         loop.execute(() -> List.copyOf(listeners).forEach(Runnable::run));
+    }
+
+    @Override
+    public boolean hasAppendAfter(long timeNanos) {
+        return lastAppendNanos > timeNanos;
     }
 
     protected boolean isLeader() {

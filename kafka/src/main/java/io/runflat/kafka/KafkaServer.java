@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.runflat.common.SocketPollTracker;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.kafka.admin.AclApis;
 import io.runflat.kafka.admin.AlterConfigsApis;
@@ -58,6 +59,7 @@ public final class KafkaServer implements AutoCloseable {
 
     private final Shards shards;
     private final List<ConnectionPacer> pacers;
+    private final List<SocketPollTracker> pollTrackers;
     private final ApiRegistry registry;
     private final RequestMetrics metrics = new RequestMetrics();
     private final ConnectionLimits limits;
@@ -97,6 +99,9 @@ public final class KafkaServer implements AutoCloseable {
         this.registry = new ApiRegistry(shards::isIsolated);
         this.pacers = shards.getShards().stream()
                 .map(shard -> new ConnectionPacer(shard.getLoop()))
+                .toList();
+        this.pollTrackers = shards.getShards().stream()
+                .map(shard -> new SocketPollTracker(shard.getLoop()))
                 .toList();
         Workers workers = new Workers(
                 shards.getShards().stream().map(Shard::getLoop).toList(),
@@ -147,7 +152,8 @@ public final class KafkaServer implements AutoCloseable {
             var _ = channel.close();
             return;
         }
-        ClientConnection connection = new ClientConnection(channel, listenerName, shard, limits, session, metrics);
+        ClientConnection connection = new ClientConnection(
+                channel, listenerName, shard, pollTrackers.get(shardIndex), limits, session, metrics);
         channel.pipeline().addLast(new ConnectionHandler(connection, registry, pacers.get(shardIndex)));
         channels.add(channel);
         if (draining) {
@@ -191,6 +197,7 @@ public final class KafkaServer implements AutoCloseable {
     @Override
     public void close() {
         var _ = channels.close();
+        pollTrackers.forEach(SocketPollTracker::close);
         producerIds.stopPrefetching();
     }
 }

@@ -3,6 +3,7 @@ package io.runflat.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.PartitionId;
+import io.runflat.controller.client.ArrivalInterval;
 import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.ControllerError;
@@ -85,6 +86,30 @@ class AdminTest {
 
         assertThat(response.responses().find("events").errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
         assertThat(broker.adminRequests).hasSize(1);
+    }
+
+    /** The second request is dispatched after the read of the third. */
+    @Test
+    void onlyRequestsThatAreReadFirstAfterAPauseMayHaveArrivedAtItsStart() {
+        var request =
+                new DeleteTopicsRequestData().setTopicNames(List.of("events")).setTimeoutMs(10_000);
+        broker.scheduler.runForMs(1_000);
+        long pauseStartNanos = broker.process.getMonotonicNanos();
+        broker.process.pause();
+        broker.scheduler.runForMs(1_200);
+        broker.process.resume();
+        client.sendRequest(request.duplicate().setTimeoutMs(300), 4);
+        client.sendRequest(request.duplicate().setTimeoutMs(600), 4);
+        broker.scheduler.runForMs(1);
+        long laterNanos = broker.process.getMonotonicNanos();
+        client.sendRequest(request, 4);
+        broker.scheduler.runForMs(11_000);
+
+        assertThat(broker.forwardedOrigins).hasSize(3);
+        assertThat(broker.forwardedOrigins.removeLast().arrival()).isEqualTo(ArrivalInterval.createExact(laterNanos));
+        assertThat(broker.forwardedOrigins)
+                .allSatisfy(origin -> assertThat(origin.arrival().earliestNanos())
+                        .isBetween(pauseStartNanos - 50_000_000, pauseStartNanos));
     }
 
     @Test

@@ -341,6 +341,36 @@ class OffsetQueryTest {
         assertThat(partition.startOffset).isZero();
     }
 
+    /** The deletion is in the socket from the start of the pause, and its client stays connected. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionThatWaitedDuringAPauseAppliesOnlyWithoutALaterBatch(boolean hasLaterBatch) {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1_000);
+        broker.process.pause();
+        broker.scheduler.runForMs(1_200);
+        broker.process.resume();
+        if (hasLaterBatch) {
+            partition.addBatch(createBatch(1));
+        }
+        client.sendRequest(createDeletion("events", -1).setTimeoutMs(30_000), 2);
+
+        assertThat(client.hasResponseWithin(1_000)).isTrue();
+        assertThat(partition.startOffset).isEqualTo(hasLaterBatch ? 0 : 3);
+    }
+
+    @Test
+    void deletionKeepsABatchThatArrivesDuringItsWaitForAClose() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1_000);
+        client.sendRequest(createDeletion("events", -1).setTimeoutMs(30_000), 2);
+        broker.scheduler.runForMs(300);
+        partition.addBatch(createBatch(1));
+
+        assertThat(client.hasResponseWithin(1_000)).isTrue();
+        assertThat(partition.startOffset).isEqualTo(3);
+    }
+
     private ListOffsetsPartitionResponse listOffset(long timestamp, int version) {
         var topicData = new ListOffsetsRequestData.ListOffsetsTopic()
                 .setName(topic.name())

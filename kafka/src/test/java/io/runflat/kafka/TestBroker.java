@@ -10,6 +10,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
 import io.runflat.controller.client.ControllerChannel;
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
@@ -60,6 +61,7 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
     final SimulatedProcess process = scheduler.createProcess("broker");
     final SimulatedEventLoop decompressionLoop = process.createLoop("decompression");
     final List<ControllerRequest<?>> adminRequests = new ArrayList<>();
+    final List<RequestOrigin> forwardedOrigins = new ArrayList<>();
     final KafkaServer server;
 
     /** Returns the response to an admin request, or null for a timeout. */
@@ -220,6 +222,17 @@ final class TestBroker implements Shards, ControllerChannel, AutoCloseable {
         }
         R result = response == null ? request.createErrorResponse(ControllerError.TIMED_OUT) : (R) response;
         callbackLoop.scheduleMs(response == null ? timeoutMs : 1, () -> callback.accept(result));
+    }
+
+    @Override
+    public <R> void forward(
+            ControllerRequest<R> request,
+            RequestOrigin origin,
+            long timeoutMs,
+            EventLoop callbackLoop,
+            Consumer<R> callback) {
+        forwardedOrigins.add(origin);
+        send(request, timeoutMs, callbackLoop, callback);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.runflat.replication;
 
 import io.runflat.common.Clock;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What shows whether the client of one connection still waits for its responses. The connection's loop writes it, and any
@@ -31,10 +32,11 @@ public final class ClientActivity {
         suspensionStartMs = isReading ? NOT_SUSPENDED : nowMs;
     }
 
-    /** Returns for how long the bytes that were read at the monotonic {@code readTimeMs} may have waited in an unread socket. */
-    public long getReadDelayMs(long readTimeMs) {
+    /** Returns for how long the bytes that were read at the monotonic {@code readTimeNanos} may have waited in an unread socket. */
+    public long getReadDelayNanos(long readTimeNanos) {
+        long readTimeMs = Math.floorDiv(readTimeNanos, 1_000_000);
         boolean followsDelay = lastReadDelayEndMs <= readTimeMs && lastReadDelayEndMs >= readTimeMs - MAX_READ_DELAY_MS;
-        return followsDelay ? readTimeMs - lastReadDelayStartMs : 0;
+        return followsDelay ? readTimeNanos - TimeUnit.MILLISECONDS.toNanos(lastReadDelayStartMs) : 0;
     }
 
     /** A stopping broker has closed its end. The client reacts by closing its own and retrying all unanswered batches. */

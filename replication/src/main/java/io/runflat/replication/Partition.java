@@ -107,6 +107,9 @@ public interface Partition {
      */
     void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback);
 
+    /** Returns whether {@link #append} was called after {@code timeNanos} on the monotonic clock. */
+    boolean hasAppendAfter(long timeNanos);
+
     /**
      * Reads committed batches, in either role, from the one that contains {@code offset}, which is at least the log
      * start offset. At or above the high watermark it reads nothing. After {@link ReadStatus#PENDING}, the listeners

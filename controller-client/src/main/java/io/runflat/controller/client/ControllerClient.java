@@ -180,7 +180,7 @@ public final class ControllerClient implements ControllerChannel {
         RequestOrigin origin = call.origin;
         if (origin != null
                 && (!origin.isConnected().getAsBoolean()
-                        || member.wasFencedSince(origin.readTimeNanos() - origin.readDelayNanos()))) {
+                        || member.wasFencedSince(origin.arrival().earliestNanos()))) {
             call.failCall(ControllerError.NOT_CONTROLLER);
         } else if (selection != null && link != null && link.isWritable()) {
             call.inFlight = true;
@@ -189,7 +189,7 @@ public final class ControllerClient implements ControllerChannel {
                     selection.formationId(),
                     getSenderVersion(origin),
                     call.request,
-                    getAgeMs(origin)));
+                    computeAge(origin)));
         }
     }
 
@@ -200,11 +200,17 @@ public final class ControllerClient implements ControllerChannel {
                 : member.getKnownVersion();
     }
 
-    private @Nullable Integer getAgeMs(@Nullable RequestOrigin origin) {
+    private ClientMessage.@Nullable RequestAge computeAge(@Nullable RequestOrigin origin) {
         if (origin == null) {
             return null;
         }
-        long ageNanos = loop.getClock().getMonotonicNanos() - origin.readTimeNanos() + origin.readDelayNanos();
+        ArrivalInterval arrival = origin.arrival();
+        return new ClientMessage.RequestAge(
+                getAgeMs(arrival.latestNanos()), getAgeMs(arrival.earliestNanos()), origin.acceptTimeNanos());
+    }
+
+    private int getAgeMs(long timeNanos) {
+        long ageNanos = loop.getClock().getMonotonicNanos() - timeNanos;
         return Math.clamp(TimeUnit.NANOSECONDS.toMillis(ageNanos), 0, Integer.MAX_VALUE);
     }
 

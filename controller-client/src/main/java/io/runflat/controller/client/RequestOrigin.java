@@ -8,22 +8,29 @@ import java.util.function.BooleanSupplier;
  * between the connection's previous response and the read. A response to a request that may itself have been delayed does not count.
  *
  * @param readTimeNanos the monotonic time at which the broker read the request
- * @param readDelayNanos for how long the broker had not read the socket before, because earlier requests were waiting
+ * @param arrival precedes the read if the broker was paused, or did not read the socket because earlier requests were waiting
  * @param silenceNanos the length of the silence
  * @param silenceStartVersion the broker's metadata version at the start of the silence
+ * @param acceptTimeNanos the monotonic time at which the broker accepted the connection, which also identifies that
  * @param isConnected whether the client may still wait for the response. Thread-safe.
  */
 public record RequestOrigin(
         long readTimeNanos,
-        long readDelayNanos,
+        ArrivalInterval arrival,
         long silenceNanos,
         long silenceStartVersion,
+        long acceptTimeNanos,
         BooleanSupplier isConnected) {
     /** Requests that start within this time are concurrent and may apply in either order. Must be below the clients' timeouts. */
     public static final long MAX_REORDERING_MS = 1_000;
 
     /** Covers a round trip and one retransmission of the close. */
     private static final long MAX_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Returns the time from which another request may follow this one's timeout, and so must not be overwritten by it. */
+    public long getConcurrencyEndNanos() {
+        return arrival.earliestNanos() + TimeUnit.MILLISECONDS.toNanos(MAX_REORDERING_MS);
+    }
 
     /**
      * Returns the time from which {@link #isConnected} is reliable. After packet loss, TCP delivers the request of a client

@@ -10,8 +10,7 @@ public sealed interface ClientMessage {
 
     /**
      * @param knownVersion the highest metadata version that the sender has seen
-     * @param ageMs for how long a client's request has waited in the forwarding broker. Null for other requests, and from
-     *     releases up to 0.2.0.
+     * @param age null unless a broker forwards a client's request, and from releases up to 0.2.0
      */
     @WireTag(1)
     record Request(
@@ -19,7 +18,15 @@ public sealed interface ClientMessage {
             long formationId,
             long knownVersion,
             ControllerRequest<?> body,
-            @Nullable Integer ageMs) implements ClientMessage {}
+            @Nullable RequestAge age)
+            implements ClientMessage {}
+
+    /**
+     * The bounds of the time since a client's request reached the forwarding broker's socket.
+     *
+     * @param connectionId equal for the requests of one client connection, which the broker forwards in order
+     */
+    record RequestAge(int minMs, int maxMs, long connectionId) {}
 
     /** Asks for all committed metadata after {@code version}, now and in the future. */
     @WireTag(2)

@@ -53,7 +53,7 @@ final class ListingCoverage {
     /** The earliest time at which another broker may have received its request of the same listing. */
     long getStartNanos() {
         RequestOrigin origin = request.origin();
-        return origin.readTimeNanos() - origin.readDelayNanos() - MAX_REQUEST_SKEW_NANOS;
+        return origin.arrival().earliestNanos() - MAX_REQUEST_SKEW_NANOS;
     }
 
     boolean mayRequireGroups(int index, int coordinatorId) {

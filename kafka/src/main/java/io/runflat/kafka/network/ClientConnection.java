@@ -4,12 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundInvoker;
+import io.runflat.common.Clock;
+import io.runflat.common.SocketPollTracker;
+import io.runflat.controller.client.ArrivalInterval;
 import io.runflat.groups.model.CommitPeriod;
 import io.runflat.kafka.network.ClientMemory.Pool;
 import io.runflat.kafka.schedule.Workers;
 import io.runflat.kafka.security.ClientSession;
 import io.runflat.replication.ClientActivity;
 import io.runflat.replication.Shard;
+import io.runflat.transport.netty.SocketStatistics;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +35,9 @@ public final class ClientConnection {
     private final Object connectionKey = new Object();
     private final CommitPeriod commitPeriod = new CommitPeriod();
     private final ConnectionSilence silence;
+    private final SocketPollTracker polls;
+    private final InputArrivals arrivals = new InputArrivals();
+    private final long acceptTimeNanos;
 
     private Runnable closeListener = () -> {};
     private volatile boolean hasProducedWithoutAcks;
@@ -42,6 +49,7 @@ public final class ClientConnection {
             Channel channel,
             String listenerName,
             Shard shard,
+            SocketPollTracker polls,
             ConnectionLimits limits,
             ClientSession session,
             RequestMetrics metrics) {
@@ -55,8 +63,9 @@ public final class ClientConnection {
         this.workerFlow = limits.workers().createFlow(Workers.Kind.REQUEST);
         channel.closeFuture().addListener(_ -> activity.markClosed());
         this.heldBatches = new HeldBatchMemory(channel.alloc(), limits.memory());
-        this.silence = new ConnectionSilence(
-                shard.getLoop().getClock().getMonotonicNanos(), shard.getImage().version());
+        this.polls = polls;
+        this.acceptTimeNanos = shard.getLoop().getClock().getMonotonicNanos();
+        this.silence = new ConnectionSilence(acceptTimeNanos, shard.getImage().version());
     }
 
     public HeldBatchMemory getHeldBatches() {
@@ -176,8 +185,29 @@ public final class ClientConnection {
         return hasProducedWithoutAcks;
     }
 
-    void recordRead() {
-        silence.recordRead(shard.getLoop().getClock().getMonotonicNanos());
+    void recordRead(int byteCount) {
+        Clock clock = shard.getLoop().getClock();
+        long nowNanos = clock.getMonotonicNanos();
+        silence.recordRead(nowNanos);
+        long delayNanos = Math.max(polls.getReadDelayNanos(nowNanos), activity.getReadDelayNanos(nowNanos));
+        // The first input can also have waited for the accept.
+        if (delayNanos == 0 && arrivals.hasInput()) {
+            arrivals.recordRead(byteCount);
+            return;
+        }
+        // The clock is read second, so that a pause between the two calls keeps latestNanos an upper bound.
+        long inputAgeNanos = SocketStatistics.getLastInputAgeNanos(channel);
+        long latestNanos = clock.getMonotonicNanos() - inputAgeNanos;
+        arrivals.recordDelayedRead(
+                byteCount, new ArrivalInterval(Math.min(nowNanos - delayNanos, latestNanos), latestNanos));
+    }
+
+    InputArrivals getArrivals() {
+        return arrivals;
+    }
+
+    long getAcceptTimeNanos() {
+        return acceptTimeNanos;
     }
 
     void recordResponse() {

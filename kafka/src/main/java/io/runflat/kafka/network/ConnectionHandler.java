@@ -106,7 +106,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             return;
         }
         timeouts.recordActivity();
-        connection.recordRead();
+        connection.recordRead(input.readableBytes());
         frames.addInput(input);
         if (isInputLimitReached()) {
             channel.config().setAutoRead(false);
@@ -277,6 +277,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         ByteBuf frame = null;
         try {
             frame = frames.pollFrame(getFrameSizes());
+            connection.getArrivals().recordConsumption(frames.getQueuedBytes());
         } catch (MalformedDataException e) {
             connection.closeChannel(String.valueOf(e.getMessage()));
         }

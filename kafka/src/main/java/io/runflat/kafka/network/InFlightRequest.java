@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.runflat.common.EventLoop;
+import io.runflat.controller.client.ArrivalInterval;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.groups.model.CommitOrigin;
 import io.runflat.kafka.api.Permissions;
@@ -12,7 +13,6 @@ import io.runflat.kafka.protocol.ClientSoftware;
 import io.runflat.metadata.security.QuotaKey;
 import java.net.SocketAddress;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -32,6 +32,7 @@ public final class InFlightRequest implements RequestContext {
     private final Responder responder;
     private final boolean large;
     private final long readTimeNanos;
+    private final ArrivalInterval arrival;
     private final long silenceNanos;
     private final long silenceStartVersion;
 
@@ -53,6 +54,7 @@ public final class InFlightRequest implements RequestContext {
         this.responder = responder;
         this.large = large;
         this.readTimeNanos = connection.getLastReadNanos();
+        this.arrival = connection.getArrivals().getArrival(readTimeNanos);
         this.silenceNanos = connection.getSilenceNanos();
         this.silenceStartVersion = connection.getSilenceStartVersion();
     }
@@ -117,12 +119,12 @@ public final class InFlightRequest implements RequestContext {
 
     @Override
     public RequestOrigin getOrigin() {
-        long readDelayMs = connection.getActivity().getReadDelayMs(Math.floorDiv(readTimeNanos, 1_000_000));
         return new RequestOrigin(
                 readTimeNanos,
-                TimeUnit.MILLISECONDS.toNanos(readDelayMs),
+                arrival,
                 silenceNanos,
                 silenceStartVersion,
+                connection.getAcceptTimeNanos(),
                 connection.getChannel()::isOpen);
     }
 

@@ -9,13 +9,9 @@ import io.runflat.kafka.api.RequestContext;
 import io.runflat.kafka.protocol.Partitions;
 import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.PartitionInfo;
-import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.replication.Partition;
-import io.runflat.replication.PartitionError;
 import io.runflat.replication.Shards;
-import io.runflat.storage.OffsetRange;
-import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -30,7 +26,6 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEnd
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetForLeaderEpoch and DeleteRecords. */
@@ -137,53 +132,10 @@ public final class LogRangeApis implements ApiFamily {
                         partition.partitionIndex(),
                         Partition.ANY_EPOCH,
                         error -> result.setErrorCode(error.code()),
-                        (leader, call) -> advanceLogStart(leader, call, partition.offset(), origin, timeoutMs, result));
+                        new RecordDeletion(partition.offset(), origin, timeoutMs, result));
             }
         }
-        // Even without a delay, a close that arrived together with the request is handled before this task.
-        long closeDelayNanos =
-                origin.getCloseDeadlineNanos() - context.getLoop().getClock().getMonotonicNanos();
-        long delayNanos = Math.clamp(closeDelayNanos, 0, TimeUnit.MILLISECONDS.toNanos(timeoutMs) / 2);
-        context.getLoop().scheduleNanos(delayNanos, () -> calls.startCalls(timeoutMs));
-    }
-
-    private static void advanceLogStart(
-            Partition leader,
-            LeaderCall call,
-            long offset,
-            RequestOrigin origin,
-            int timeoutMs,
-            DeleteRecordsPartitionResult result) {
-        long startOffset = offset == DeleteRecordsRequest.HIGH_WATERMARK ? leader.getHighWatermark() : offset;
-        // Any other deletion proves the leadership by its commit.
-        boolean dependsOnLogEnd = offset == DeleteRecordsRequest.HIGH_WATERMARK || offset > leader.getHighWatermark();
-        long ageNanos = call.getLoop().getClock().getMonotonicNanos() - origin.readTimeNanos();
-        if (!origin.isConnected().getAsBoolean() || ageNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
-            // The client may have written further records since, or recreated the topic.
-            call.completeWithError(Errors.REQUEST_TIMED_OUT);
-        } else if (leader.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {
-            call.completeWithError(Errors.INVALID_TOPIC_EXCEPTION);
-        } else if (!mayDeleteRecords(leader, startOffset)) {
-            call.completeWithError(Errors.POLICY_VIOLATION);
-        } else if (!leader.isMarkerCommitted() || (dependsOnLogEnd && !call.confirmLeadership(leader))) {
-            call.retryOrFail(Errors.LEADER_NOT_AVAILABLE);
-        } else if (startOffset < 0 || startOffset > leader.getHighWatermark()) {
-            call.completeWithError(Errors.OFFSET_OUT_OF_RANGE);
-        } else {
-            leader.advanceLogStartOffset(startOffset, timeoutMs, error -> {
-                if (error == PartitionError.NONE) {
-                    call.completeWithResult(() -> result.setLowWatermark(leader.getCommittedLogStartOffset()));
-                } else {
-                    call.completeWithError(Partitions.convertError(error));
-                }
-            });
-        }
-    }
-
-    /** A topic that is only compacted keeps its keys, except where a lost range blocks its consumers. */
-    private static boolean mayDeleteRecords(Partition leader, long startOffset) {
-        OffsetRange lost = leader.findLostRange(leader.getLogStartOffset());
-        return leader.getTopic().config().getCleanupPolicy().deletes()
-                || (lost != null && lost.startOffset() < startOffset);
+        // A close that arrived together with the request is handled before this task.
+        context.getLoop().scheduleNanos(0, () -> calls.startCalls(timeoutMs));
     }
 }

@@ -5,6 +5,7 @@ import static io.runflat.groups.GroupCluster.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.runflat.common.SocketPollTracker;
 import io.runflat.groups.GroupCluster;
 import io.runflat.kafka.api.RequestContext;
 import java.time.Duration;
@@ -209,7 +210,6 @@ class OffsetApisTest {
     }
 
     @Test
-    @ExpectedToFail(value = "late-request-behind-delayed-heartbeat", withExceptions = AssertionError.class)
     void dropsLateCommitLongAfterADelayedHeartbeat() {
         assertCommitBehindAHeartbeatIsDropped(700, 0);
     }
@@ -231,11 +231,13 @@ class OffsetApisTest {
 
     /** The deletion is in the socket from the start of the pause, and the coordinator reads a newer commit first. */
     @Test
-    @ExpectedToFail(value = "timed-out-request-in-paused-broker", withExceptions = AssertionError.class)
     void dropsDeletionOfAConnectedClientThatWaitedDuringAShortPause() {
         WireClient connectedClient = new WireClient(cluster, 0);
+        var polls = new SocketPollTracker(
+                cluster.getShards(0).getShards().getFirst().getLoop());
         cluster.runForMs(5_000);
         cluster.pauseBroker(0, 1_200);
+        connectedClient.readDelayNanos = polls.getReadDelayNanos(connectedClient.getMonotonicNanos());
         commitOffsets(9, "", 0);
 
         sendDeletion(connectedClient, ApiKeys.DELETE_GROUPS);
@@ -260,6 +262,23 @@ class OffsetApisTest {
         commitPartition(exitingClient, 0, 41);
 
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(41);
+    }
+
+    @Test
+    void storesLastCommitOfAnExitingClientAfterItsOwnAndItsPredecessorsCommits() {
+        WireClient exitingClient = new WireClient(cluster, 0);
+        cluster.runForMs(1_000);
+        commitOffsets(9, "", 0);
+        for (int partitionIndex = 0; partitionIndex < 2; partitionIndex++) {
+            cluster.runForMs(1_000);
+            commitPartition(exitingClient, partitionIndex, 43);
+        }
+        cluster.runForMs(1_000);
+        exitingClient.closeTimeNanos = exitingClient.getMonotonicNanos();
+
+        commitPartition(exitingClient, 0, 44);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(44);
     }
 
     /** The offset is 42 if the deletion is dropped, and -1 if its client still waits. */

@@ -1,6 +1,7 @@
 package io.runflat.kafka.group;
 
 import io.runflat.common.EventLoop;
+import io.runflat.controller.client.ArrivalInterval;
 import io.runflat.controller.client.RequestOrigin;
 import io.runflat.groups.GroupCluster;
 import io.runflat.groups.model.CommitOrigin;
@@ -30,6 +31,7 @@ final class WireClient {
     private final Object connectionKey = new Object();
     private final CommitPeriod commitPeriod = new CommitPeriod();
     private final ConnectionSilence silence;
+    private final long acceptTimeNanos;
     Permissions permissions = Permissions.UNRESTRICTED;
     boolean heapAvailable = true;
     long closeTimeNanos = Long.MAX_VALUE;
@@ -40,7 +42,8 @@ final class WireClient {
     WireClient(GroupCluster cluster, int brokerId) {
         this.cluster = cluster;
         this.brokerId = brokerId;
-        this.silence = new ConnectionSilence(getMonotonicNanos(), 0);
+        this.acceptTimeNanos = getMonotonicNanos();
+        this.silence = new ConnectionSilence(acceptTimeNanos, 0);
         new GroupApis(cluster.getBroker(brokerId), cluster.getShards(brokerId)).registerHandlers(registry);
     }
 
@@ -117,7 +120,12 @@ final class WireClient {
         public RequestOrigin getOrigin() {
             long nowNanos = getMonotonicNanos();
             return new RequestOrigin(
-                    nowNanos, readDelayNanos, silence.getLengthNanos(), 0, () -> getMonotonicNanos() < closeTimeNanos);
+                    nowNanos,
+                    new ArrivalInterval(nowNanos - readDelayNanos, nowNanos),
+                    silence.getLengthNanos(),
+                    0,
+                    acceptTimeNanos,
+                    () -> getMonotonicNanos() < closeTimeNanos);
         }
 
         @Override

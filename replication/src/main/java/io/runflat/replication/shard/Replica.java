@@ -43,6 +43,7 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     private @Nullable Leader leader;
     private @Nullable Follower follower;
+    private long lastAppendNanos = Long.MIN_VALUE;
     private boolean closed;
 
     Replica(
@@ -310,7 +311,13 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
+        lastAppendNanos = state.getShard().getLoop().getClock().getMonotonicNanos();
         admission.submitBatch(source, index, length, timeoutMs, callback);
+    }
+
+    @Override
+    public boolean hasAppendAfter(long timeNanos) {
+        return lastAppendNanos > timeNanos;
     }
 
     @Override
