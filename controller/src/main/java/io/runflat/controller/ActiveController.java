@@ -72,6 +72,7 @@ final class ActiveController {
     private final DeferredRequests deferredRequests = new DeferredRequests();
     private final AdminQueue adminQueue;
     private final ResourceVersions resourceVersions;
+    private final SettingWrites settingWrites = new SettingWrites();
     private final PartitionControl partitions;
     private final BrokerControl brokers;
     private final BrokerRegistrations registrations;
@@ -225,9 +226,10 @@ final class ActiveController {
                         responder);
             case DeleteTopicsRequest request -> serveAwaitedRequest(request, stamp, this::deleteTopics, responder);
             case AlterTopicConfigsRequest request ->
-                serveGrowthRequest(request, stamp, topicConfigs::alterConfigs, responder);
+                serveGrowthRequest(
+                        request, stamp, (_, capacity) -> alterTopicConfigs(request, stamp, capacity), responder);
             case AlterBrokerConfigsRequest request ->
-                serveAdminRequest(request, stamp, brokerConfigs::alterConfigs, responder);
+                serveAdminRequest(request, stamp, _ -> alterBrokerConfigs(request, stamp), responder);
             case UnregisterBrokerRequest request ->
                 serveAdminRequest(request, stamp, registrations::unregisterBroker, responder);
             case CreateAclsRequest request -> serveGrowthRequest(request, stamp, security::createAcls, responder);
@@ -266,7 +268,7 @@ final class ActiveController {
     /**
      * A request whose sender knew neither a later change of its resources nor a later fencing may be one that its client has
      * abandoned. A sender whose client still waits sends it again. A client can also time out and stay connected, so a request
-     * that a newer one has overtaken fails. The response waits for the brokers, because the client's next request may go to any of them.
+     * that a newer one has overtaken fails, unless it need not write. The response waits for the brokers, because the client's next request may go to any of them.
      *
      * @param handler applies the request. The supplier that it returns gives null until the result is known
      */
@@ -279,12 +281,15 @@ final class ActiveController {
                         return;
                     }
                     ResourceVersions.Access access = resourceVersions.createAccess(request, stamp);
-                    if (stamp.hasAge() && access.hasNewerChange()) {
+                    boolean mayWrite = !settingWrites.isOverwritten(request, stamp);
+                    if (mayWrite && stamp.hasAge() && access.hasNewerChange()) {
                         responder.sendFailure(ControllerError.SUPERSEDED);
                         return;
                     }
                     long knownVersion = stamp.knownVersion();
-                    if (knownVersion < access.getRequiredVersion() || knownVersion < brokers.getLastFencingVersion()) {
+                    if (mayWrite
+                            && (knownVersion < access.getRequiredVersion()
+                                    || knownVersion < brokers.getLastFencingVersion())) {
                         responder.sendFailure(ControllerError.NOT_CONTROLLER);
                         return;
                     }
@@ -302,7 +307,8 @@ final class ActiveController {
                                         : ControllerServices.getResponseCodec(request)
                                                 .encode(response);
                             },
-                            writer.getRecordCount() > recordCount);
+                            // The next term would not know the newer assignment, so the sender must not resend.
+                            !mayWrite || writer.getRecordCount() > recordCount);
                     if (writer.isBatchLarge()) {
                         writer.flushBatch();
                     }
@@ -315,6 +321,20 @@ final class ActiveController {
             Q request, RequestStamp stamp, BiFunction<Q, ClusterCapacity, R> handler, Responder responder) {
         serveAdminRequest(
                 request, stamp, _ -> handler.apply(request, new ClusterCapacity(state, config.heapBytes())), responder);
+    }
+
+    private Outcome.Response alterTopicConfigs(
+            AlterTopicConfigsRequest request, RequestStamp stamp, ClusterCapacity capacity) {
+        return settingWrites.isOverwritten(request, stamp)
+                ? topicConfigs.alterConfigs(
+                        new AlterTopicConfigsRequest(request.topics(), /* validateOnly= */ true), capacity)
+                : settingWrites.recordWrites(request, stamp, topicConfigs.alterConfigs(request, capacity));
+    }
+
+    private Outcome.Response alterBrokerConfigs(AlterBrokerConfigsRequest request, RequestStamp stamp) {
+        return settingWrites.isOverwritten(request, stamp)
+                ? brokerConfigs.alterConfigs(new AlterBrokerConfigsRequest(request.brokers(), /* validateOnly= */ true))
+                : settingWrites.recordWrites(request, stamp, brokerConfigs.alterConfigs(request));
     }
 
     /** A raised retention default is in the registration's entry, so the broker never deletes by the previous one. */

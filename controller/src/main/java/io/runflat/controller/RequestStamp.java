@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param knownVersion the metadata version that the sender had when it sent the request
  * @param earliestStartMs the lower bound of the monotonic time at which the request reached the forwarding broker, or else this controller
  * @param latestStartMs the upper bound of that time
- * @param connectionId null unless the sender stated the request's age, and so can decode {@code SUPERSEDED}
+ * @param age null unless the sender stated it, and so can decode {@code SUPERSEDED}
  */
 record RequestStamp(
-        long knownVersion,
-        long earliestStartMs,
-        long latestStartMs,
-        @Nullable Long connectionId) {
+        long knownVersion, long earliestStartMs, long latestStartMs, ClientMessage.@Nullable RequestAge age) {
+    /** Covers rounding, the drift of clocks and the resolution of a broker's arrival times. */
+    private static final long MAX_TIME_ERROR_MS = 50;
+
     static RequestStamp createStamp(ClientMessage.Request request, long nowMs) {
         ClientMessage.RequestAge age = request.age();
         return age == null
@@ -24,10 +24,25 @@ record RequestStamp(
                         request.knownVersion(),
                         nowMs - Math.max(age.maxMs(), 0),
                         nowMs - Math.max(age.minMs(), 0),
-                        age.connectionId());
+                        age);
+    }
+
+    /** Is false within one connection. {@link #earliestStartMs} is too late by the time in transit, so this uses the sender's bound. */
+    boolean isCertainlyNewerThan(RequestStamp other) {
+        Long sendTimeMs = age == null ? null : age.sendTimeMs();
+        return age != null
+                && sendTimeMs != null
+                && other.age != null
+                && age.connectionId() != other.age.connectionId()
+                && sendTimeMs - age.maxMs() > other.latestStartMs + MAX_TIME_ERROR_MS;
+    }
+
+    @Nullable
+    Long getConnectionId() {
+        return age == null ? null : age.connectionId();
     }
 
     boolean hasAge() {
-        return connectionId != null;
+        return age != null;
     }
 }

@@ -157,7 +157,7 @@ final class ResourceVersions {
         }
 
         private String getConnectionKey(String key) {
-            return stamp.connectionId() + "/" + key;
+            return stamp.getConnectionId() + "/" + key;
         }
 
         private void addChange(String key) {

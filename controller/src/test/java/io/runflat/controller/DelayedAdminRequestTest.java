@@ -9,6 +9,7 @@ import io.runflat.common.SocketPollTracker;
 import io.runflat.common.TopicId;
 import io.runflat.controller.client.ArrivalInterval;
 import io.runflat.controller.client.RequestOrigin;
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.ControllerError;
@@ -248,9 +249,9 @@ class DelayedAdminRequestTest {
     void refusesRequestOfAConnectedClientWithATimeoutBelowASecond() {
         RequestOrigin origin = createOrigin();
         cluster.scheduler.runForMs(700);
-        setRetention(2_000);
+        assertSucceeds(forwardThroughBroker(2, createReassignment(4, 3, 2)));
 
-        assertRefused(forwardRequest(createAlteration(1_000), origin));
+        assertRefused(forwardRequest(createReassignment(3, 2, 4), origin));
     }
 
     /** The request is in the socket from the start of the pause, which is too short for a fencing. */
@@ -267,6 +268,70 @@ class DelayedAdminRequestTest {
         assertRefused(forwardRequest(createAlteration(1_000), origin));
 
         assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    /** The older client has timed out and stays connected, or still waits. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 700, 1_500})
+    void olderAlterationSucceedsWithoutOverwritingANewerValue(long gapMs) {
+        RequestOrigin origin = overtakeRequest(gapMs);
+
+        assertSucceeds(forwardRequest(createAlteration(1_000), origin));
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+        assertThat(getError(forwardRequest(createAlteration(-2), origin))).isEqualTo(ControllerError.INVALID_CONFIG);
+    }
+
+    @Test
+    void appliesOlderAlterationOfAnotherSetting() {
+        RequestOrigin origin = overtakeRequest(700);
+        var change = new AlterTopicConfigsRequest.Change(
+                "retention.bytes", AlterTopicConfigsRequest.Operation.SET, "5000000");
+
+        assertSucceeds(forwardRequest(TopicControlTest.createAlteration(partitionId.topicId(), change), origin));
+        assertThat(cluster.getImage()
+                        .topics()
+                        .get(partitionId.topicId())
+                        .config()
+                        .retentionBytes())
+                .isEqualTo(5_000_000);
+    }
+
+    @Test
+    void appliesOlderAlterationAfterANewerInvalidOne() {
+        cluster.scheduler.runForMs(1_000);
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(700);
+        assertThat(getError(forwardThroughBroker(2, createAlteration(-2)))).isEqualTo(ControllerError.INVALID_CONFIG);
+
+        assertSucceeds(forwardRequest(createAlteration(1_000), origin));
+        assertThat(getRetentionMs()).isEqualTo(1_000);
+    }
+
+    @Test
+    void olderAlterationDoesNotOverwriteANewerBrokerSetting() {
+        cluster.scheduler.runForMs(1_000);
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(700);
+        assertSucceeds(forwardThroughBroker(2, createThrottle("2000")));
+
+        assertSucceeds(forwardRequest(createThrottle("1000"), origin));
+        assertThat(cluster.getImage().overrides().getValues(3)).containsValue("2000");
+    }
+
+    private static AlterBrokerConfigsRequest createThrottle(String rate) {
+        var change = new AlterTopicConfigsRequest.Change(
+                "leader.replication.throttled.rate", AlterTopicConfigsRequest.Operation.SET, rate);
+        return new AlterBrokerConfigsRequest(
+                List.of(new AlterBrokerConfigsRequest.Broker(3, List.of(change), false)), false);
+    }
+
+    /** Returns the origin of a request that arrived {@code gapMs} before one that has set the retention to 2,000 ms. */
+    private RequestOrigin overtakeRequest(long gapMs) {
+        cluster.scheduler.runForMs(1_000);
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(gapMs);
+        assertSucceeds(forwardThroughBroker(2, createAlteration(2_000)));
+        return origin;
     }
 
     @Test

@@ -47,6 +47,9 @@ public final class ControllerClient implements ControllerChannel {
     private long pingAgeMs;
     private boolean closed;
 
+    /** A lower bound of the monotonic time of the controller of {@link #link}, minus the local one. */
+    private @Nullable Long clockOffsetMs;
+
     public ControllerClient(
             SortedMap<Integer, Endpoint> controllers, EventLoop loop, Transport transport, ClusterMember member) {
         this.loop = loop;
@@ -206,7 +209,10 @@ public final class ControllerClient implements ControllerChannel {
         }
         ArrivalInterval arrival = origin.arrival();
         return new ClientMessage.RequestAge(
-                getAgeMs(arrival.latestNanos()), getAgeMs(arrival.earliestNanos()), origin.acceptTimeNanos());
+                getAgeMs(arrival.latestNanos()),
+                getAgeMs(arrival.earliestNanos()),
+                origin.acceptTimeNanos(),
+                clockOffsetMs == null ? null : loop.getClock().getMonotonicMs() + clockOffsetMs);
     }
 
     private int getAgeMs(long timeNanos) {
@@ -233,6 +239,7 @@ public final class ControllerClient implements ControllerChannel {
 
         @Override
         public void onConnected() {
+            clockOffsetMs = null;
             ClientMessage.Subscription subscription = member.createSubscription();
             if (subscription != null) {
                 sendMessage(subscription);
@@ -252,7 +259,15 @@ public final class ControllerClient implements ControllerChannel {
                     sendMessage(new ClientMessage.FragmentAcknowledgement());
                 }
                 case ControllerMessage.MetadataUpdate update -> member.onMetadataUpdate(joinFragments(update));
-                case ControllerMessage.Pong _ -> {}
+                case ControllerMessage.Pong pong -> updateClockOffset(pong.monotonicTimeMs());
+            }
+        }
+
+        /** A delayed response gives too low a bound, so the previous one remains, less 1 ms for the clocks' drift. */
+        private void updateClockOffset(@Nullable Long controllerTimeMs) {
+            if (controllerTimeMs != null) {
+                long offsetMs = controllerTimeMs - loop.getClock().getMonotonicMs();
+                clockOffsetMs = clockOffsetMs == null ? offsetMs : Math.max(offsetMs, clockOffsetMs - 1);
             }
         }
 

@@ -25,8 +25,13 @@ public sealed interface ClientMessage {
      * The bounds of the time since a client's request reached the forwarding broker's socket.
      *
      * @param connectionId equal for the requests of one client connection, which the broker forwards in order
+     * @param sendTimeMs a lower bound of the controller's monotonic time at the send, or null before the first {@link ControllerMessage.Pong}
      */
-    record RequestAge(int minMs, int maxMs, long connectionId) {}
+    record RequestAge(
+            int minMs,
+            int maxMs,
+            long connectionId,
+            @Nullable Long sendTimeMs) {}
 
     /** Asks for all committed metadata after {@code version}, now and in the future. */
     @WireTag(2)

@@ -76,7 +76,8 @@ public final class RequestService {
                         sendUpdates();
                     }
                 }
-                case ClientMessage.Ping _ -> sendMessage(new ControllerMessage.Pong());
+                case ClientMessage.Ping _ ->
+                    sendMessage(new ControllerMessage.Pong(loop.getClock().getMonotonicMs()));
             }
         }
 

@@ -198,8 +198,14 @@ public final class ClientConnection {
         // The clock is read second, so that a pause between the two calls keeps latestNanos an upper bound.
         long inputAgeNanos = SocketStatistics.getLastInputAgeNanos(channel);
         long latestNanos = clock.getMonotonicNanos() - inputAgeNanos;
+        var arrival = new ArrivalInterval(Math.min(nowNanos - delayNanos, latestNanos), latestNanos);
+        // An age of 0 is unknown, or belongs to input that followed this read.
         arrivals.recordDelayedRead(
-                byteCount, new ArrivalInterval(Math.min(nowNanos - delayNanos, latestNanos), latestNanos));
+                byteCount,
+                arrival,
+                inputAgeNanos > 0
+                        ? new ArrivalInterval(latestNanos - SocketStatistics.MAX_AGE_ERROR_NANOS, latestNanos)
+                        : arrival);
     }
 
     InputArrivals getArrivals() {

@@ -6,7 +6,8 @@ import java.util.ArrayDeque;
 /** When each request of one connection reached its socket. Owned by the connection's loop. */
 final class InputArrivals {
     /** The positions count the bytes of the connection's input. */
-    private record DelayedRange(long startPosition, long endPosition, ArrivalInterval arrival) {}
+    private record DelayedRange(
+            long startPosition, long endPosition, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {}
 
     /** The input that may have waited in the socket, from the last consumed byte on. */
     private final ArrayDeque<DelayedRange> delayedRanges = new ArrayDeque<>(0);
@@ -23,13 +24,13 @@ final class InputArrivals {
     }
 
     /** The reads after one delay share a range, so a client cannot multiply the ranges with small writes. */
-    void recordDelayedRead(int byteCount, ArrivalInterval arrival) {
+    void recordDelayedRead(int byteCount, ArrivalInterval arrival, ArrivalInterval lastByteArrival) {
         DelayedRange last = delayedRanges.peekLast();
         long startPosition = last != null && last.arrival().earliestNanos() == arrival.earliestNanos()
                 ? delayedRanges.removeLast().startPosition()
                 : readByteCount;
         recordRead(byteCount);
-        delayedRanges.add(new DelayedRange(startPosition, readByteCount, arrival));
+        delayedRanges.add(new DelayedRange(startPosition, readByteCount, arrival, lastByteArrival));
     }
 
     /** Records that all input except the last {@code queuedByteCount} bytes has become frames or a partial frame. */
@@ -43,8 +44,9 @@ final class InputArrivals {
     /** Returns the arrival of the last consumed byte. Input without a delay counts as arrived at {@code lastReadNanos}. */
     ArrivalInterval getArrival(long lastReadNanos) {
         DelayedRange first = delayedRanges.peek();
-        return first != null && first.startPosition() < consumedByteCount
-                ? first.arrival()
-                : ArrivalInterval.createExact(lastReadNanos);
+        if (first == null || first.startPosition() >= consumedByteCount) {
+            return ArrivalInterval.createExact(lastReadNanos);
+        }
+        return first.endPosition() == consumedByteCount ? first.lastByteArrival() : first.arrival();
     }
 }

@@ -10,6 +10,9 @@ public final class SocketStatistics {
     /** The kernel counts in jiffies, of at most this length. */
     private static final long MAX_JIFFY_MS = 10;
 
+    /** By how much a positive result of {@link #getLastInputAgeNanos} can be too low. */
+    public static final long MAX_AGE_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * MAX_JIFFY_MS);
+
     private SocketStatistics() {}
 
     /** Returns a lower bound of the time since the kernel last received data for {@code channel}. It is 0 without epoll. */

@@ -1,0 +1,94 @@
+package io.runflat.controller;
+
+import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Change;
+import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
+import io.runflat.controller.protocol.ControllerError;
+import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.Outcome;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request that last assigned each topic and broker setting in this term. An alteration that was already waiting then is ordered
+ * immediately before that assignment, so it succeeds without a write (the Thomas write rule). That is correct whether or not
+ * its client has timed out.
+ */
+final class SettingWrites {
+    private static final int MAX_KEY_COUNT = 1 << 14;
+
+    /** No setting has a longer name, but a request may delete any name. */
+    private static final int MAX_NAME_LENGTH = 128;
+
+    /** {@code resourceId} is a topic ID or a broker ID. A null {@code name} stands for all of its settings. */
+    private record Key(Object resourceId, @Nullable String name) {}
+
+    private record Alteration(Object resourceId, List<Change> changes, boolean replaceAll) {}
+
+    private final LinkedHashMap<Key, RequestStamp> assignments = new LinkedHashMap<>();
+
+    /** Returns whether {@code request} alters settings, and requests that certainly started after it have assigned all of them. */
+    boolean isOverwritten(ControllerRequest<?> request, RequestStamp stamp) {
+        List<Alteration> alterations = listAlterations(request);
+        return !alterations.isEmpty()
+                && alterations.stream().allMatch(alteration -> hasNewerAssignments(alteration, stamp));
+    }
+
+    /** Records the successful alterations of {@code request}, and returns {@code response}. */
+    Outcome.Response recordWrites(ControllerRequest<?> request, RequestStamp stamp, Outcome.Response response) {
+        List<Alteration> alterations = listAlterations(request);
+        for (int index = 0; index < alterations.size(); index++) {
+            if (response.outcomes().get(index).error() == ControllerError.NONE) {
+                listAssignedKeys(alterations.get(index)).forEach(key -> assignments.putLast(key, stamp));
+            }
+        }
+        while (assignments.size() > MAX_KEY_COUNT) {
+            assignments.pollFirstEntry();
+        }
+        return response;
+    }
+
+    private boolean hasNewerAssignments(Alteration alteration, RequestStamp stamp) {
+        Object resourceId = alteration.resourceId();
+        return hasNewerAssignment(new Key(resourceId, null), stamp)
+                || (!alteration.replaceAll()
+                        && !alteration.changes().isEmpty()
+                        && alteration.changes().stream()
+                                .allMatch(change -> hasNewerAssignment(new Key(resourceId, change.name()), stamp)));
+    }
+
+    private boolean hasNewerAssignment(Key key, RequestStamp stamp) {
+        RequestStamp assignment = assignments.get(key);
+        return assignment != null && assignment.isCertainlyNewerThan(stamp);
+    }
+
+    /** {@code APPEND} and {@code SUBTRACT} depend on the previous value, so they hide no earlier change. */
+    private static Stream<Key> listAssignedKeys(Alteration alteration) {
+        if (alteration.replaceAll()) {
+            return Stream.of(new Key(alteration.resourceId(), null));
+        }
+        return alteration.changes().stream()
+                .filter(change -> change.operation() == Operation.SET || change.operation() == Operation.DELETE)
+                .filter(change -> change.name().length() <= MAX_NAME_LENGTH)
+                .map(change -> new Key(alteration.resourceId(), change.name()));
+    }
+
+    private static List<Alteration> listAlterations(ControllerRequest<?> request) {
+        return switch (request) {
+            case AlterTopicConfigsRequest(var topics, boolean validateOnly)
+            when !validateOnly ->
+                topics.stream()
+                        .map(topic -> new Alteration(topic.topicId(), topic.changes(), topic.replaceAll()))
+                        .toList();
+            case AlterBrokerConfigsRequest(var brokers, boolean validateOnly)
+            when !validateOnly ->
+                brokers.stream()
+                        .map(broker -> new Alteration(broker.brokerId(), broker.changes(), broker.replaceAll()))
+                        .toList();
+            default -> List.of();
+        };
+    }
+}
