@@ -8,6 +8,7 @@ import io.runflat.common.DirectoryId;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.replication.AppendTimes;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.storage.BatchLookup;
@@ -42,7 +43,7 @@ public abstract class InMemoryPartition implements Partition {
     protected final int brokerId;
     protected final EventLoop loop;
     protected long highWatermark;
-    protected long lastAppendNanos = Long.MIN_VALUE;
+    protected final AppendTimes appendTimes = new AppendTimes();
     private final PartitionId id;
 
     protected InMemoryPartition(PartitionId id, int brokerId, EventLoop loop, List<ByteBuf> batches) {
@@ -57,8 +58,8 @@ public abstract class InMemoryPartition implements Partition {
     }
 
     @Override
-    public boolean hasAppendAfter(long timeNanos) {
-        return lastAppendNanos > timeNanos;
+    public long findEndOffsetBetween(long fromNanos, long toNanos) {
+        return appendTimes.findEndOffsetBetween(this, fromNanos, toNanos);
     }
 
     protected boolean isLeader() {

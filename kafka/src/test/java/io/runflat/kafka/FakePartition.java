@@ -130,7 +130,7 @@ final class FakePartition extends InMemoryPartition implements EpochHistory {
     @Override
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
         checkThread();
-        lastAppendNanos = loop.getClock().getMonotonicNanos();
+        appendTimes.recordAppend(this, loop.getClock().getMonotonicNanos());
         if (holdsBatches) {
             ByteBuf copy = callback.copyBatch(source, index, length);
             heldAppends.add(() -> append(copy, 0, length, timeoutMs, callback));

@@ -359,6 +359,22 @@ class OffsetQueryTest {
         assertThat(partition.startOffset).isEqualTo(hasLaterBatch ? 0 : 3);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {500, 1_200})
+    void deletionWithAKnownArrivalTimeKeepsTheBatchesThatFollowAPause(long pauseMs) {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        broker.scheduler.runForMs(1_000);
+        broker.process.pause();
+        client.sendRequest(createDeletion("events", -1).setTimeoutMs(30_000), 2);
+        broker.scheduler.runForMs(pauseMs);
+        partition.addBatch(createBatch(1));
+        partition.commitBatches();
+        broker.process.resume();
+
+        assertThat(client.hasResponseWithin(1_000)).isTrue();
+        assertThat(partition.startOffset).isEqualTo(3);
+    }
+
     @Test
     void deletionKeepsABatchThatArrivesDuringItsWaitForAClose() {
         partition.addBatch(createBatch("none", 1, 1, 2, 3));

@@ -107,8 +107,11 @@ public interface Partition {
      */
     void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback);
 
-    /** Returns whether {@link #append} was called after {@code timeNanos} on the monotonic clock. */
-    boolean hasAppendAfter(long timeNanos);
+    /**
+     * On a confirmed leader, returns an offset up to the high watermark that covers every commit before the monotonic {@code fromNanos},
+     * and no batch that was passed to {@link #append} after {@code toNanos}. Returns {@link #UNKNOWN_OFFSET} if none is known.
+     */
+    long findEndOffsetBetween(long fromNanos, long toNanos);
 
     /**
      * Reads committed batches, in either role, from the one that contains {@code offset}, which is at least the log

@@ -28,7 +28,9 @@ final class RecordDeletion implements LeaderCall.Action {
     @Override
     public void runAction(Partition leader, LeaderCall call) {
         boolean deletesAll = offset == DeleteRecordsRequest.HIGH_WATERMARK;
-        long startOffset = deletesAll ? leader.getHighWatermark() : offset;
+        long startOffset = deletesAll
+                ? leader.findEndOffsetBetween(origin.arrival().latestNanos(), origin.getConcurrencyEndNanos())
+                : offset;
         // Any other deletion proves the leadership by its commit.
         boolean dependsOnLogEnd = deletesAll || offset > leader.getHighWatermark();
         long nowNanos = call.getLoop().getClock().getMonotonicNanos();
@@ -37,7 +39,7 @@ final class RecordDeletion implements LeaderCall.Action {
         long closeDelayNanos = Math.min(origin.getCloseDeadlineNanos() - nowNanos, timeoutNanos / 2 - ageNanos);
         if (!origin.isConnected().getAsBoolean()
                 || ageNanos > timeoutNanos
-                || (deletesAll && leader.hasAppendAfter(origin.getConcurrencyEndNanos()))) {
+                || (deletesAll && startOffset == Partition.UNKNOWN_OFFSET)) {
             // The client may have written further records since, or recreated the topic.
             call.completeWithError(Errors.REQUEST_TIMED_OUT);
         } else if (leader.getTopic().name().equals(TopicInfo.OFFSETS_TOPIC_NAME)) {

@@ -9,6 +9,7 @@ import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.replication.AppendCallback;
+import io.runflat.replication.AppendTimes;
 import io.runflat.replication.Partition;
 import io.runflat.replication.PartitionError;
 import io.runflat.replication.admission.AppendAdmission;
@@ -43,7 +44,7 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     private @Nullable Leader leader;
     private @Nullable Follower follower;
-    private long lastAppendNanos = Long.MIN_VALUE;
+    private final AppendTimes appendTimes = new AppendTimes();
     private boolean closed;
 
     Replica(
@@ -311,13 +312,13 @@ final class Replica implements Partition, PartitionLog.Listener {
 
     @Override
     public void append(ByteBuf source, int index, int length, int timeoutMs, AppendCallback callback) {
-        lastAppendNanos = state.getShard().getLoop().getClock().getMonotonicNanos();
+        appendTimes.recordAppend(this, state.getShard().getLoop().getClock().getMonotonicNanos());
         admission.submitBatch(source, index, length, timeoutMs, callback);
     }
 
     @Override
-    public boolean hasAppendAfter(long timeNanos) {
-        return lastAppendNanos > timeNanos;
+    public long findEndOffsetBetween(long fromNanos, long toNanos) {
+        return appendTimes.findEndOffsetBetween(this, fromNanos, toNanos);
     }
 
     @Override
