@@ -14,5 +14,10 @@ The tests' `WireClient` now uses that class instead of its own copy of the rule.
 
 **Cost.** In the first 500 ms after a silence, an admin request also conflicts with a change that its own connection has just made, and waits up to 500 ms.
 
-**Left.** The 500 ms count from the first delayed request, so a request that arrives later than that behind it looks new. A second tester (a model) showed that with a gap of 700 ms,
-and `dropsLateCommitLongAfterADelayedHeartbeat` is expected to fail. That tester also measured the cost: DeleteTopics just after CreateTopics on an idle connection took 585 ms instead of 65 ms.
+A second tester (a model) measured that DeleteTopics just after CreateTopics on an idle connection took 585 ms instead of 65 ms.
+
+**A longer gap.** That tester also showed that a commit 700 ms behind the heartbeat still looked new, although the close arrived with it. A client that has closed may have received no response at all,
+so its commit now conflicts with every foreign write since the silence before its connection's latest commits, or since the accept (`dropsLateCommitLongAfterADelayedHeartbeat`).
+That drops the unacknowledged first commit of a consumer that takes over a partition and exits without waiting.
+
+**Left.** After such a gap, the wait for a close that has not arrived yet still relies on the shorter silence. That is a case of [the late close](bug-retransmitted-admin-request.md).

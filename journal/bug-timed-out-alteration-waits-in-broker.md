@@ -20,4 +20,11 @@ The times end with the term. A change is acknowledged only after the older reque
 **Cost.** The request has a new optional field, which release 0.2.0 ignores. A request whose client still waits also fails if a newer one overtakes it by 1 s; the Java client retries.
 The time in a paused controller's socket is not in the age, so a request from there can count as newer than it is and fail a later one.
 
-**Left.** Requests that start within 1 s count as concurrent, which is wrong for a client with a shorter timeout that stays connected (`refusesRequestOfAConnectedClientWithATimeoutBelowASecond`). So are those that both wait in unread sockets, if the suspensions start within 1 s.
+**Timeouts below 1 s.** Requests that start within 1 s count as concurrent, which is wrong for a client with a shorter timeout that stays connected. For settings, `SettingWrites` needs no timeout:
+an alteration whose settings certainly newer requests have assigned is validated and succeeds without a write. "Certainly" needs a bound that no transit time raises, so `Pong` carries the controller's clock.
+With a timeout of 0.4 s and a pause of 0.6 s, the newer value stayed in 8 of 8 runs on real processes. The tests are `DelayedAdminRequestTest.olderAlteration*` and `appliesOlderAlteration*`.
+
+**Failed attempt.** A limit of 100 ms protected settings, groups and records in those runs. But it failed 18 of 312 alterations of two waiting clients in eight pauses, and librdkafka does not retry them.
+
+**Left.** Other requests, and alterations that overlap only in part, keep the limit of 1 s. `refusesRequestOfAConnectedClientWithATimeoutBelowASecond` now shows that with a reassignment.
+A DeleteGroups with a timeout of 0.4 s erased a later commit in 27 of 48 groups.
