@@ -21,5 +21,5 @@ a log start never fell, and a stream carried one only from the leader to the fol
 **Cost.** A WAL entry and a replication entry in version 3. The follower is incomplete until it has copied the deleted records, or retention deletes them
 again. An incomplete winner still adopts a deletion that counted discarded bytes.
 
-**Tests.** `DiscardedLogStartTest`, and `RollbackTest.lowersTheStartAndBackfillsTheDeletedOffsets` with power losses. The simulator's forced elections lose no data, and the models were not extended.
+**Tests.** `DiscardedLogStartTest`, and `RollbackTest.lowersTheStartAndBackfillsTheDeletedOffsets` with power losses. The simulator and the models were not extended.
 On real processes, a consumer read 1,000 records after the election and 500 after each of two handovers. With the fix it read 1,000 each time.

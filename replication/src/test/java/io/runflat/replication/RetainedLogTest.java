@@ -3,13 +3,19 @@ package io.runflat.replication;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
+import io.runflat.common.RecordBatches;
 import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.storage.AbsentRange;
+import io.runflat.storage.EpochMarker;
+import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LogStore;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -148,33 +154,106 @@ class RetainedLogTest {
         cluster.waitUntil(() -> newerLog.getEndEpoch() == cluster.leaderEpoch);
     }
 
-    /** Controllers that continued from an old disk gave leader epoch 1 to another broker than the lost entries did. */
     @Test
-    @ExpectedToFail(value = "reused-leader-epoch-diverges", withExceptions = AssertionError.class)
     void replicasAgreeAfterTwoHistoriesUsedOneLeaderEpoch() {
         TestBroker third = cluster.getBroker(3);
+        forkHistories(new long[] {10, 11, 12}, new long[] {20, 21});
+        restartBrokers();
+
+        startLogSearch();
+        electAndAdmitThird(1);
+
+        assertThat(third.readCommitted()).isEqualTo(leader.readCommitted()).containsExactly(1L, 10L, 11L, 12L);
+        assertThat(third.directory.getQuarantinedFileCount()).isOne();
+        assertThat(cluster.getBroker(2).directory.getQuarantinedFileCount()).isZero();
+    }
+
+    /** The markers have passed through replication and checkpoints, and the discarded log is the longer one. */
+    @Test
+    void followersOfTwoHistoriesAgreeAfterCheckpoints() {
+        forkHistories(
+                LongStream.range(10_000, 11_000).toArray(),
+                LongStream.range(20_000, 22_000).toArray());
+        restartBrokers();
+
+        startLogSearch();
+        electAndAdmitThird(2);
+        cluster.waitForCatchUp(4);
+
+        assertThat(cluster.getBroker(4).readCommitted())
+                .hasSize(1_001)
+                .isEqualTo(cluster.getBroker(2).readCommitted());
+        assertThat(cluster.getBroker(4).directory.getQuarantinedFileCount()).isOne();
+    }
+
+    /** Brokers 3 and 4 have not learned of the election, so they still serve their own history. */
+    @Test
+    void backfillTakesOnlyTheCommonPrefixFromAnotherHistory() {
+        TestBroker second = cluster.getBroker(2);
+        forkHistories(new long[] {10, 11, 12}, new long[] {20, 21, 22});
+        LogSnapshot snapshot = leader.getLog().createCommittedSnapshot();
+        leader.crash();
+        startLogSearch();
+        second.getLog().resetTo(LogSnapshot.createEmpty(LogPosition.EMPTY));
+        second.getLog().skipTo(snapshot, 1_000, 0);
+
+        cluster.electLeader(2, List.of(2), 2);
+        cluster.scheduler.runForMs(5_000);
+        assertThat(second.getLog().getRanges().listAbsentRanges())
+                .map(AbsentRange::range)
+                .containsExactly(new OffsetRange(1, 4));
+
+        leader.start();
+        cluster.publishImage();
+        cluster.waitUntil(second.getLog().getRanges()::isComplete);
+        assertThat(second.readCommitted()).containsExactly(1L, 10L, 11L, 12L);
+    }
+
+    /** Release 0.2.0 writes markers without IDs. */
+    @Test
+    @ExpectedToFail(value = "reused-leader-epoch-diverges", withExceptions = AssertionError.class)
+    void replicasAgreeAfterTwoHistoriesUsedOneLeaderEpochWithoutMarkerIds() {
+        cluster.commitValues(1);
+        cluster.replicas.forEach(cluster::waitForCatchUp);
+        startLogSearch();
+        for (TestBroker broker : List.of(leader, cluster.getBroker(3))) {
+            ByteBuf batch = broker.createBatch(10L * broker.id, -1, -1, -1);
+            RecordBatches.setPosition(batch, 0, 1, 1);
+            broker.getLog().appendMarker(1, EpochMarker.UNKNOWN_ID);
+            broker.getLog().appendBatch(batch, 0, TestBroker.BATCH_SIZE);
+        }
+
+        electAndAdmitThird(1);
+
+        assertThat(cluster.getBroker(3).readCommitted()).isEqualTo(leader.readCommitted());
+    }
+
+    /** The lost entries give leader epoch 1 to broker 1, and controllers that continue from an old disk give it to broker 3. */
+    private void forkHistories(long[] lostValues, long[] continuedValues) {
         cluster.replicas = List.of(1, 2, 3, 4);
         cluster.commitIsr(1, 2, 3, 4);
         cluster.commitValues(1);
         cluster.replicas.forEach(cluster::waitForCatchUp);
         cluster.electLeader(1, List.of(1, 2), 1, 2);
-        cluster.commitValues(10, 11, 12);
+        cluster.commitValues(lostValues);
         cluster.leaderEpoch--;
         cluster.electLeader(3, List.of(3, 4), 3, 4);
-        cluster.commitValues(20, 21);
+        cluster.commitValues(continuedValues);
         cluster.scheduler.runForMs(1_000);
+    }
+
+    private void restartBrokers() {
         cluster.replicas.stream().map(cluster::getBroker).forEach(broker -> {
             broker.crash();
             broker.start();
         });
+    }
 
-        startLogSearch();
-        cluster.electLeader(1, List.of(1));
-        cluster.waitUntil(() -> third.getLog().getEndEpoch() == cluster.leaderEpoch);
-        cluster.commitIsr(1, 3);
+    private void electAndAdmitThird(int leaderId) {
+        cluster.electLeader(leaderId, List.of(leaderId));
+        cluster.waitUntil(() -> cluster.getBroker(3).getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.commitIsr(leaderId, 3);
         cluster.waitForCatchUp(3);
-
-        assertThat(third.readCommitted()).isEqualTo(leader.readCommitted());
     }
 
     private void startLogSearch() {

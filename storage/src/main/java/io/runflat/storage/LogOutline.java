@@ -4,7 +4,6 @@ import static io.runflat.common.Checks.checkFormat;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,7 +12,7 @@ import java.util.List;
  * @param firstBatchOffset a batch boundary at or below {@code startOffset}
  * @param contiguousEndOffset the first absent offset, or the end offset
  */
-public record LogOutline(long startOffset, long firstBatchOffset, long contiguousEndOffset, List<LogPosition> markers) {
+public record LogOutline(long startOffset, long firstBatchOffset, long contiguousEndOffset, List<EpochMarker> markers) {
     public static LogOutline readFrom(ByteBuf input) {
         checkFormat(
                 input.isReadable(3 * Long.BYTES), "Log outline is too short: readableBytes=%s", input.readableBytes());
@@ -25,13 +24,23 @@ public record LogOutline(long startOffset, long firstBatchOffset, long contiguou
                 "Log outline has an invalid first batch offset: firstBatchOffset=%s, startOffset=%s",
                 firstBatchOffset,
                 startOffset);
-        List<LogPosition> markers = new ArrayList<>();
-        MarkerCodec.readMarkers(input, markers);
-        return new LogOutline(startOffset, firstBatchOffset, contiguousEndOffset, List.copyOf(markers));
+        return new LogOutline(
+                startOffset, firstBatchOffset, contiguousEndOffset, MarkerCodec.readMarkersWithIds(input));
     }
 
     public ByteBuf writeTo(ByteBuf output) {
         output.writeLong(startOffset).writeLong(firstBatchOffset).writeLong(contiguousEndOffset);
-        return MarkerCodec.writeMarkers(output, markers);
+        return MarkerCodec.writeMarkersWithIds(output, markers);
+    }
+
+    /** Returns the end of the last epoch below {@code epoch}, or {@link LogPosition#EMPTY} if there is none or it has not ended. */
+    public LogPosition findEndBefore(int epoch) {
+        for (int index = 1; index < markers.size(); index++) {
+            int previousEpoch = markers.get(index - 1).epoch();
+            if (previousEpoch < epoch && epoch <= markers.get(index).epoch()) {
+                return new LogPosition(previousEpoch, markers.get(index).offset());
+            }
+        }
+        return LogPosition.EMPTY;
     }
 }

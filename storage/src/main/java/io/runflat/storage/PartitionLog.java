@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.BatchSink;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,28 @@ public interface PartitionLog {
     boolean exceedsUncommittedLimit(int sizeBytes);
 
     /** Starts {@code epoch}, which is above {@link #getEndEpoch}. Needs no capacity. */
-    void appendMarker(int epoch);
+    void appendMarker(int epoch, long markerId);
+
+    default void appendMarker(int epoch) {
+        appendMarker(epoch, EpochMarker.UNKNOWN_ID);
+    }
+
+    /** Returns {@link EpochMarker#UNKNOWN_ID} if {@code epoch} has no marker. */
+    long findMarkerId(int epoch);
+
+    /** Returns the markers of the epochs that overlap {@code range}. */
+    List<EpochMarker> listMarkers(OffsetRange range);
+
+    /** Returns the first of {@code peerMarkers} whose epoch another leader has started in this log. The logs differ from there on. */
+    default @Nullable EpochMarker findConflictingMarker(List<EpochMarker> peerMarkers) {
+        for (EpochMarker marker : peerMarkers) {
+            long localId = findMarkerId(marker.epoch());
+            if (localId != marker.id() && localId != EpochMarker.UNKNOWN_ID && marker.id() != EpochMarker.UNKNOWN_ID) {
+                return marker;
+            }
+        }
+        return null;
+    }
 
     /**
      * Copies one valid batch whose base offset is {@link #getEndOffset} and whose leader epoch is {@link #getEndEpoch}.

@@ -11,6 +11,7 @@ import io.runflat.replication.state.QuarantineCopy;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.replication.state.Ticker;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.HeldRange;
 import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogRanges;
@@ -122,7 +123,7 @@ public final class Follower {
         replica.recordCommonPrefix(Long.MAX_VALUE);
         boolean hasMarker = epoch > log.getEndEpoch();
         if (hasMarker) {
-            log.appendMarker(epoch);
+            log.appendMarker(epoch, source.getMarkerId());
         }
         // Also before the batches, since it decides whether the first of them may use the reserve.
         replica.advanceHighWatermark(Math.min(highWatermark, log.getEndOffset()));
@@ -197,9 +198,20 @@ public final class Follower {
 
     /** Precedes the marker of the forced election in the WAL, so no admitted replica has a log start of the discarded history. */
     void onLogOutline(LogOutline leaderLog) {
-        if (!replica.hasMissedForcedElection() || !LogStartRestoration.isDue(log, leaderLog)) {
+        if (!replica.hasMissedForcedElection()) {
             return;
         }
+        EpochMarker conflict = log.findConflictingMarker(leaderLog.markers());
+        if (conflict != null) {
+            LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
+            unsubscribe();
+            onDiverged(leaderLog.findEndBefore(conflict.epoch()));
+        } else if (LogStartRestoration.isDue(log, leaderLog)) {
+            lowerLogStart(leaderLog);
+        }
+    }
+
+    private void lowerLogStart(LogOutline leaderLog) {
         if (LogStartRestoration.tryLowerStart(log, leaderLog)) {
             LOG.info("Replica {} starts at offset {} again after a forced election", replica, leaderLog.startOffset());
             onAbsentRange.run();

@@ -8,6 +8,7 @@ import io.runflat.metadata.ClusterVersion;
 import io.runflat.replication.protocol.FollowerMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.ReplicaState;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.PartitionLog;
@@ -38,6 +39,9 @@ final class InboundStream {
     /** The log start that comes with that snapshot. */
     private long skipStartOffset;
 
+    /** The ID of the marker that the next data entry implies. */
+    private long markerId = EpochMarker.UNKNOWN_ID;
+
     InboundStream(ReplicationReceiver receiver, Follower follower, ReplicaState replica, Subscription subscription) {
         this.receiver = receiver;
         this.follower = follower;
@@ -51,6 +55,14 @@ final class InboundStream {
 
     ReplicaState getReplica() {
         return replica;
+    }
+
+    long getMarkerId() {
+        return markerId;
+    }
+
+    void setMarkerId(long markerId) {
+        this.markerId = markerId;
     }
 
     /** A report that is not {@code urgent} waits briefly for the data to become durable, which saves a message. */

@@ -1,6 +1,7 @@
 package io.runflat.replication.follower;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.replication.state.UnreadableRanges;
 import io.runflat.storage.LogOutline;
@@ -19,7 +20,10 @@ final class LogStartRestoration {
 
     /** A leader that lacks some of the deleted offsets adopts this log's start instead, since they could become a lost range. */
     static boolean isDue(PartitionLog log, LogOutline leaderLog) {
-        return leaderLog.startOffset() < log.getStartOffset()
+        LogPosition leaderEnd = leaderLog.findEndBefore(log.getEndEpoch() + 1);
+        boolean isPrefix = leaderEnd.epoch() == log.getEndEpoch() && leaderEnd.offset() >= log.getEndOffset();
+        return isPrefix
+                && leaderLog.startOffset() < log.getStartOffset()
                 && log.getStartOffset() <= leaderLog.contiguousEndOffset();
     }
 

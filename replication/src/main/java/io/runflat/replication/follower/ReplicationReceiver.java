@@ -251,6 +251,14 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     }
 
     @Override
+    public void onMarkerId(long streamId, long markerId) {
+        InboundStream stream = findReceivingStream(streamId);
+        if (stream != null) {
+            stream.setMarkerId(markerId);
+        }
+    }
+
+    @Override
     public void onLogOutline(long streamId, LogOutline outline) {
         InboundStream stream = findReceivingStream(streamId);
         if (stream != null) {

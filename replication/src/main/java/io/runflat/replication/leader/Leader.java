@@ -72,7 +72,11 @@ public final class Leader implements OutboundStream.Listener {
         replicaSet.applyInfo(replica.getInfo(), shard.getTimeMs());
         this.self = Objects.requireNonNull(replicaSet.findReplica(shard.getBrokerId()), "The leader is not a replica");
         replica.getAwaitedRetries().truncateTo(log.getEndOffset());
-        log.appendMarker(epoch);
+        // The time distinguishes two copies of one directory.
+        log.appendMarker(
+                epoch,
+                replica.getDirectory().getId().value()
+                        + shard.getLoop().getClock().getWallClockMs());
         self.receivedOffset = log.getEndOffset();
         self.complete = replica.isComplete();
         onPartitionEpochChanged();

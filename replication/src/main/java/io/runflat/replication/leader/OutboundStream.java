@@ -200,11 +200,12 @@ final class OutboundStream implements ReplicationSender.Stream {
             return;
         }
         if (!positionChecked) {
-            if (!checkPosition(message)) {
-                return;
-            }
+            // Before the position check, whose result is wrong if the logs have different markers for one epoch.
             if (needsLogOutline()) {
                 LeaderMessages.writeLogOutline(message, id, log.createOutline());
+            }
+            if (!checkPosition(message)) {
+                return;
             }
             // Before any data, so that a follower with stale ranges never reports that it is complete.
             LogRanges ranges = log.getRanges();
@@ -244,8 +245,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     }
 
     private boolean needsLogOutline() {
-        return snapshotSender == null
-                && sentEpoch < replica.getInfo().forcedElectionEpoch()
+        return sentEpoch < replica.getInfo().forcedElectionEpoch()
                 && replica.getShard().getImage().clusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS;
     }
 
@@ -313,6 +313,9 @@ final class OutboundStream implements ReplicationSender.Stream {
                 return status;
             }
             sentEpoch = nextMarker.epoch();
+            if (sender.getProtocolVersion() >= LeaderMessages.MARKER_ID_VERSION) {
+                LeaderMessages.writeMarkerId(message, id, log.findMarkerId(sentEpoch));
+            }
         }
     }
 

@@ -16,6 +16,7 @@ public final class LeaderMessages {
 
     public static final int AWAITED_RETRIES_VERSION = 3;
     public static final int CONFIRMATION_VERSION = 3;
+    public static final int MARKER_ID_VERSION = 3;
 
     private static final byte DATA = 1;
     private static final byte VERSION_1_SNAPSHOT = 2;
@@ -31,6 +32,7 @@ public final class LeaderMessages {
     private static final byte RETRIES_CLEARED = 22;
     private static final byte CONFIRMATION = 23;
     private static final byte LOG_OUTLINE = 24;
+    private static final byte MARKER_ID = 25;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -49,8 +51,11 @@ public final class LeaderMessages {
 
         void onLogStart(long streamId, long startOffset);
 
-        /** Since version 3. Precedes all data and snapshots if the subscription's position is from before a forced election. */
+        /** Since version 3. Is the first entry if the subscription's position is from before a forced election. */
         void onLogOutline(long streamId, LogOutline outline);
+
+        /** Since version 3. Precedes the data entry that implies the marker. */
+        void onMarkerId(long streamId, long markerId);
 
         /** Since version 2. No replica has the next offsets, which are in the epoch of the last data entry. */
         void onLostRange(long streamId, LostRange lost);
@@ -123,6 +128,10 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, LOG_START, streamId).writeLong(startOffset);
     }
 
+    public static void writeMarkerId(ByteBuf message, long streamId, long markerId) {
+        Fields.writeEntryHeader(message, MARKER_ID, streamId).writeLong(markerId);
+    }
+
     public static void writeLogOutline(ByteBuf message, long streamId, LogOutline outline) {
         ByteBuf content = outline.writeTo(Unpooled.buffer());
         Fields.writeEntryHeader(message, LOG_OUTLINE, streamId)
@@ -178,6 +187,7 @@ public final class LeaderMessages {
                 case SKIP -> handler.onSkip(streamId, Fields.readLong(message), Fields.readLong(message));
                 case LOST_RANGE -> handler.onLostRange(streamId, LostRange.readFrom(message));
                 case LOG_START -> handler.onLogStart(streamId, Fields.readLong(message));
+                case MARKER_ID -> handler.onMarkerId(streamId, Fields.readLong(message));
                 case LOG_OUTLINE ->
                     handler.onLogOutline(streamId, LogOutline.readFrom(message.readSlice(Fields.readLength(message))));
                 case COMPACTION_OFFSETS ->

@@ -6,9 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.CompactionState;
+import io.runflat.storage.EpochMarker;
+import io.runflat.storage.MarkerCodec;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.WriteTimes;
+import java.util.List;
 
 /**
  * The answer to a {@link RangeRequest}.
@@ -16,9 +19,14 @@ import io.runflat.storage.WriteTimes;
  * @param startOffset the start offset of the replica's log
  * @param offset the offset that {@code data} answers for: the requested one, or a higher one for an anchor
  * @param leaderEpoch the epoch of the first batch, if there is one
+ * @param markers since version 3, the replica's markers from the first batch to the end of the request
  */
-public record RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
-    public static final int MAX_HEADER_SIZE = 7 * Long.BYTES + Integer.BYTES + CompactionState.SIZE;
+public record RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data, List<EpochMarker> markers) {
+    private static final int MAX_HEADER_SIZE = 7 * Long.BYTES + 2 * Integer.BYTES + CompactionState.SIZE;
+
+    public RangeResponse(long startOffset, long offset, int leaderEpoch, RangeData data) {
+        this(startOffset, offset, leaderEpoch, data, List.of());
+    }
 
     public static RangeResponse createUnavailable(long offset) {
         return new RangeResponse(0, offset, LogPosition.NO_EPOCH, new RangeData.Unavailable());
@@ -57,8 +65,15 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                 "Repair response has an invalid range and held end offset: range=%s, heldEndOffset=%s",
                 range,
                 heldEndOffset);
+        List<EpochMarker> markers = protocolVersion >= LeaderMessages.MARKER_ID_VERSION
+                ? MarkerCodec.readMarkersWithIds(message)
+                : List.of();
         return new RangeResponse(
-                startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times));
+                startOffset, offset, leaderEpoch, new RangeData.Records(message, range, heldEndOffset, times), markers);
+    }
+
+    public int getMaxSizeBytes() {
+        return MAX_HEADER_SIZE + markers.size() * (MarkerCodec.MARKER_BYTES + Long.BYTES) + getDataBytes();
     }
 
     public int getDataBytes() {
@@ -75,6 +90,9 @@ public record RangeResponse(long startOffset, long offset, int leaderEpoch, Rang
                 message.writeInt(leaderEpoch).writeLong(range.startOffset()).writeLong(range.endOffset());
                 message.writeLong(heldEndOffset).writeLong(times.writeTimeMs());
                 times.compaction().writeTo(message);
+            }
+            if (protocolVersion >= LeaderMessages.MARKER_ID_VERSION) {
+                MarkerCodec.writeMarkersWithIds(message, markers);
             }
             message.writeBytes(bytes, bytes.readerIndex(), bytes.readableBytes());
         }

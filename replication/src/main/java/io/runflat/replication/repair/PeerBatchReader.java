@@ -56,8 +56,10 @@ public final class PeerBatchReader {
                         RangeRequest.NO_ANCHOR,
                         RangeRequest.Purpose.COMPACTION);
                 peers.sendRequest(peer, request, response -> {
-                    Result result =
-                            response.data() instanceof RangeData.Records records ? copyBatches(records, range) : null;
+                    Result result = response.data() instanceof RangeData.Records records
+                                    && replica.getLog().findConflictingMarker(response.markers()) == null
+                            ? copyBatches(records, range)
+                            : null;
                     if (result != null) {
                         callback.accept(result);
                     } else {

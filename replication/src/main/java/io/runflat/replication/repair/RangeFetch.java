@@ -10,6 +10,7 @@ import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.ShardContext;
 import io.runflat.storage.CompactionState;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
@@ -200,6 +201,11 @@ final class RangeFetch {
             startOffset = response.offset();
             nextOffset = startOffset;
         }
+        EpochMarker conflict = log.findConflictingMarker(response.markers());
+        if (conflict != null) {
+            handleConflict(peerId, conflict.offset());
+            return;
+        }
         switch (response.data()) {
             case RangeData.Records records
             when matchesLog(records, response.leaderEpoch()) ->
@@ -208,6 +214,20 @@ final class RangeFetch {
             case RangeData.Records _ -> skipLackingPeer(peerId, Long.MAX_VALUE);
             case RangeData.Missing missing -> skipLackingPeer(peerId, missing.endOffset());
             case RangeData.Unavailable _ -> remainingPeers.remove();
+        }
+    }
+
+    /** The peer's records from {@code conflictOffset} on are of another metadata history, although their epochs may match. */
+    private void handleConflict(int peerId, long conflictOffset) {
+        CodeProbes.recordHit("replication.range_of_other_history");
+        if (conflictOffset <= Math.max(nextOffset, log.getStartOffset())) {
+            skipLackingPeer(peerId, Long.MAX_VALUE);
+        } else if (writer == null && conflictOffset < endOffset) {
+            endOffset = conflictOffset;
+            missingEndOffset = Math.min(missingEndOffset, conflictOffset);
+        } else {
+            // The writer would accept those records, so the next fetch continues here.
+            endOffset = nextOffset;
         }
     }
 

@@ -9,11 +9,14 @@ import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.RangeRequest.Purpose;
 import io.runflat.replication.protocol.RangeResponse;
 import io.runflat.replication.state.ShardContext;
+import io.runflat.storage.EpochMarker;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RangeData;
 import io.runflat.storage.RangeEncoding;
 import io.runflat.transport.Connection;
 import io.runflat.transport.ConnectionListener;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -102,14 +105,21 @@ public final class RangeService implements ConnectionListener {
                 : RangeEncoding.STORED;
         log.getRanges()
                 .readRange(
-                        offset, request.endOffset(), encoding, request.purpose().getWorkClass(), data -> {
-                            int leaderEpoch = data instanceof RangeData.Records records
-                                    ? log.getEpochHistory()
-                                            .findEpochOfOffset(records.range().startOffset())
-                                    : LogPosition.NO_EPOCH;
-                            completeResponse(
-                                    response, new RangeResponse(log.getStartOffset(), offset, leaderEpoch, data));
-                        });
+                        offset,
+                        request.endOffset(),
+                        encoding,
+                        request.purpose().getWorkClass(),
+                        data -> completeResponse(response, createResponse(log, offset, request.endOffset(), data)));
+    }
+
+    private static RangeResponse createResponse(PartitionLog log, long offset, long endOffset, RangeData data) {
+        if (!(data instanceof RangeData.Records records)) {
+            return new RangeResponse(log.getStartOffset(), offset, LogPosition.NO_EPOCH, data);
+        }
+        long firstOffset = records.range().startOffset();
+        List<EpochMarker> markers = log.listMarkers(new OffsetRange(firstOffset, endOffset));
+        return new RangeResponse(
+                log.getStartOffset(), offset, log.getEpochHistory().findEpochOfOffset(firstOffset), data, markers);
     }
 
     @Override
@@ -129,7 +139,7 @@ public final class RangeService implements ConnectionListener {
         if (!response.equals(prepared)) {
             return;
         }
-        ByteBuf message = connection.allocateMessage(RangeResponse.MAX_HEADER_SIZE + content.getDataBytes());
+        ByteBuf message = connection.allocateMessage(content.getMaxSizeBytes());
         content.writeTo(message, connection.getProtocolVersion());
         response.message = message;
         response.dataBytes = content.getDataBytes();

@@ -2,6 +2,8 @@ package io.runflat.storage.history;
 
 import io.runflat.common.LogPosition;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.EpochMarker;
+import io.runflat.storage.OffsetRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,7 +17,7 @@ public final class EpochTable implements EpochHistory {
     private final EndOffsetSource log;
 
     /** Each epoch with its start offset, ascending. Immutable: a change replaces the list. */
-    private List<LogPosition> markers = List.of();
+    private List<EpochMarker> markers = List.of();
 
     private int endEpoch = LogPosition.NO_EPOCH;
 
@@ -43,7 +45,10 @@ public final class EpochTable implements EpochHistory {
 
     /** Returns 0 if there is no marker at or above {@code epoch}. */
     public long findEpochStartOffset(int epoch) {
-        LogPosition marker = epoch == endEpoch && !markers.isEmpty() ? markers.getLast() : findNextMarker(epoch - 1);
+        if (epoch == endEpoch && !markers.isEmpty()) {
+            return markers.getLast().offset();
+        }
+        LogPosition marker = findNextMarker(epoch - 1);
         return marker == null ? 0 : marker.offset();
     }
 
@@ -65,7 +70,7 @@ public final class EpochTable implements EpochHistory {
             return null;
         }
         int count = countLeadingMarkers(marker -> marker.epoch() <= epoch);
-        return count == markers.size() ? null : markers.get(count);
+        return count == markers.size() ? null : markers.get(count).getPosition();
     }
 
     @Override
@@ -74,18 +79,26 @@ public final class EpochTable implements EpochHistory {
         return count == 0 ? LogPosition.NO_EPOCH : markers.get(count - 1).epoch();
     }
 
-    public void appendMarker(int epoch, long offset) {
-        List<LogPosition> extended = new ArrayList<>(markers);
-        extended.add(new LogPosition(epoch, offset));
+    /** Returns {@link EpochMarker#UNKNOWN_ID} if {@code epoch} has no marker. */
+    public long findMarkerId(int epoch) {
+        int index = countLeadingMarkers(marker -> marker.epoch() < epoch);
+        return index < markers.size() && markers.get(index).epoch() == epoch
+                ? markers.get(index).id()
+                : EpochMarker.UNKNOWN_ID;
+    }
+
+    public void appendMarker(int epoch, long offset, long markerId) {
+        List<EpochMarker> extended = new ArrayList<>(markers);
+        extended.add(new EpochMarker(epoch, offset, markerId));
         replaceMarkers(extended);
     }
 
     /** Restores the removed markers from those of a log that continues this one. */
-    public void prependMarkers(List<LogPosition> sourceMarkers) {
+    public void prependMarkers(List<EpochMarker> sourceMarkers) {
         // The first marker is replaced too, because a snapshot may have put it at the log start.
         int firstEpoch =
                 markers.isEmpty() ? LogPosition.NO_EPOCH : markers.getFirst().epoch();
-        List<LogPosition> extended = new ArrayList<>(sourceMarkers);
+        List<EpochMarker> extended = new ArrayList<>(sourceMarkers);
         extended.removeIf(marker -> marker.epoch() > firstEpoch);
         int lastSourceEpoch =
                 extended.isEmpty() ? LogPosition.NO_EPOCH : extended.getLast().epoch();
@@ -106,17 +119,24 @@ public final class EpochTable implements EpochHistory {
     }
 
     /** Returns the markers that start at or below {@code maxOffset}. The list is immutable. */
-    public List<LogPosition> listMarkers(long maxOffset) {
+    public List<EpochMarker> listMarkers(long maxOffset) {
         return markers.subList(0, countLeadingMarkers(marker -> marker.offset() <= maxOffset));
     }
 
-    void replaceMarkers(List<LogPosition> replacement) {
+    /** Returns the markers of the epochs that overlap {@code range}. The list is immutable. */
+    public List<EpochMarker> listMarkers(OffsetRange range) {
+        int startIndex = Math.max(0, countLeadingMarkers(marker -> marker.offset() <= range.startOffset()) - 1);
+        int endIndex = countLeadingMarkers(marker -> marker.offset() < range.endOffset());
+        return markers.subList(startIndex, Math.max(startIndex, endIndex));
+    }
+
+    void replaceMarkers(List<EpochMarker> replacement) {
         markers = List.copyOf(replacement);
         endEpoch = markers.isEmpty() ? LogPosition.NO_EPOCH : markers.getLast().epoch();
     }
 
     /** Binary search: {@code condition} holds for a prefix of the markers. */
-    private int countLeadingMarkers(Predicate<LogPosition> condition) {
+    private int countLeadingMarkers(Predicate<EpochMarker> condition) {
         int low = 0;
         int high = markers.size();
         while (low < high) {

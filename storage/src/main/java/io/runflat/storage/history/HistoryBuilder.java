@@ -2,13 +2,15 @@ package io.runflat.storage.history;
 
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.LogPosition;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.MarkerCodec;
+import io.runflat.storage.file.FormatVersion;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Validates and accumulates the pieces of a {@link HistoryImage}, apart from the tables that it will replace. */
 public final class HistoryBuilder {
-    private final List<LogPosition> markers = new ArrayList<>();
+    private final List<EpochMarker> markers = new ArrayList<>();
     private final ProducerTable producers = new ProducerTable();
     /** The first {@code truncatedRowCount} rows have no batch at or above this offset. */
     private long truncatedOffset = Long.MAX_VALUE;
@@ -20,8 +22,12 @@ public final class HistoryBuilder {
         if (!input.isReadable()) {
             return this;
         }
+        int startIndex = markers.size();
         MarkerCodec.readMarkers(input, markers);
         producers.decodePiece(input, formatVersion, nowMs);
+        if (formatVersion != FormatVersion.FIRST && input.isReadable()) {
+            MarkerCodec.readIds(input, markers.subList(startIndex, markers.size()));
+        }
         return this;
     }
 
@@ -34,7 +40,7 @@ public final class HistoryBuilder {
 
     /** Returns {@link LogPosition#EMPTY} if there is no marker. */
     public LogPosition getLastMarker() {
-        return markers.isEmpty() ? LogPosition.EMPTY : markers.getLast();
+        return markers.isEmpty() ? LogPosition.EMPTY : markers.getLast().getPosition();
     }
 
     public HistoryImage createImage(long nowMs) {

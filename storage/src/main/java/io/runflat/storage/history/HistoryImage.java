@@ -2,7 +2,7 @@ package io.runflat.storage.history;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.runflat.common.LogPosition;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.MarkerCodec;
 import io.runflat.storage.file.FormatVersion;
 import java.util.List;
@@ -11,9 +11,10 @@ import java.util.List;
  * The epoch markers and the committed producer rows of a log at one time. Immutable and thread-safe.
  *
  * <p>It is encoded in pieces of at most 320 KiB. Each has a count and as many markers, and then a count and as many rows.
+ * The suffix of {@link ProducerRows} and the IDs of the markers follow, except in pieces of earlier releases.
  */
-public record HistoryImage(List<LogPosition> markers, ProducerRows producers) {
-    private static final int MAX_MARKERS_PER_PIECE = 4096;
+public record HistoryImage(List<EpochMarker> markers, ProducerRows producers) {
+    private static final int MAX_MARKERS_PER_PIECE = 2048;
     private static final int VERSION_1_ROW_BYTES = 104;
 
     /** At least 1. */
@@ -23,15 +24,11 @@ public record HistoryImage(List<LogPosition> markers, ProducerRows producers) {
 
     public ByteBuf encodePiece(int pieceIndex) {
         int startIndex = Math.clamp((long) pieceIndex * MAX_MARKERS_PER_PIECE, 0, markers.size());
-        ByteBuf output = MarkerCodec.writeMarkers(
-                Unpooled.buffer(),
-                markers.subList(startIndex, Math.min(startIndex + MAX_MARKERS_PER_PIECE, markers.size())));
-        if (pieceIndex < producers.getPieceCount()) {
-            producers.encodePiece(pieceIndex, output, FormatVersion.CURRENT);
-        } else {
-            output.writeInt(0);
-        }
-        return output;
+        List<EpochMarker> pieceMarkers =
+                markers.subList(startIndex, Math.min(startIndex + MAX_MARKERS_PER_PIECE, markers.size()));
+        ByteBuf output = MarkerCodec.writeMarkers(Unpooled.buffer(), pieceMarkers);
+        producers.encodePiece(pieceIndex, output, FormatVersion.CURRENT);
+        return MarkerCodec.writeIds(output, pieceMarkers);
     }
 
     /** Also an estimate of the heap that this image retains. */

@@ -49,9 +49,7 @@ public final class ProducerRows {
         int startRow = locatePage(rows, pieceIndex);
         int endRow = locatePage(rows, pieceIndex + 1);
         encodeRows(rows, startRow, endRow, output, formatVersion);
-        boolean hasSuffix =
-                rows.hasLogAppendTimes() || inheritedRows.getRowCount() > 0 || !expired.equals(ExpiredProducers.NONE);
-        if (formatVersion == 1 || !hasSuffix) {
+        if (formatVersion == 1) {
             return;
         }
         encodeTimes(rows, startRow, endRow, output);

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 record HistorySnapshot(LogPosition start, HistoryImage history) implements LogSnapshot {
     @Override
     public int getFirstEpoch() {
-        return (history.markers().isEmpty() ? start : history.markers().getFirst()).epoch();
+        return history.markers().isEmpty()
+                ? start.epoch()
+                : history.markers().getFirst().epoch();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.runflat.common.CodeProbes;
 import io.runflat.common.LogPosition;
 import io.runflat.common.PartitionId;
 import io.runflat.common.file.DiskFullException;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LogOutline;
 import io.runflat.storage.LostRange;
 import io.runflat.storage.file.FormatVersion;
@@ -107,7 +108,8 @@ public final class LogReplayer {
                 flushIfOverBudget(log);
                 LogCodec.appendBatches(log, payload, nowMs);
             }
-            case MARKER -> log.appendMarker(payload.readInt());
+            case MARKER ->
+                log.appendMarker(payload.readInt(), payload.isReadable() ? payload.readLong() : EpochMarker.UNKNOWN_ID);
             case TRUNCATE -> log.rollBackTo(LogCodec.decodePosition(payload));
             case START_OFFSET -> {
                 log.advanceStartOffset(payload.readLong(), payload.readLong());

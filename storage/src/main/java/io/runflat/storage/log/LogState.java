@@ -8,6 +8,7 @@ import io.runflat.common.LogPosition;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
@@ -114,14 +115,14 @@ public final class LogState {
         return sizeBytes + tail.measureBytes(offset, toOffset);
     }
 
-    void appendMarker(int epoch) {
+    void appendMarker(int epoch, long markerId) {
         checkState(
                 epoch > epochs.getEndEpoch(),
                 "Marker epoch is not above the end epoch: epoch=%s, endEpoch=%s",
                 epoch,
                 epochs.getEndEpoch());
         receivedHistory = null;
-        epochs.appendMarker(epoch, tail.getEndOffset());
+        epochs.appendMarker(epoch, tail.getEndOffset(), markerId);
     }
 
     TailChunk appendBatch(ByteBuf source, int index, int length, long nowMs) {
@@ -380,7 +381,7 @@ public final class LogState {
         history.removeBatchesFrom(start.offset());
         history.moveTo(epochs, producers);
         if (epochs.getEndEpoch() < start.epoch()) {
-            epochs.appendMarker(start.epoch(), start.offset());
+            epochs.appendMarker(start.epoch(), start.offset(), EpochMarker.UNKNOWN_ID);
         }
     }
 

@@ -11,12 +11,14 @@ import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.storage.BatchLookup;
 import io.runflat.storage.EpochHistory;
+import io.runflat.storage.EpochMarker;
 import io.runflat.storage.LogConfig;
 import io.runflat.storage.LogDamage;
 import io.runflat.storage.LogOutline;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.LogSnapshot;
 import io.runflat.storage.LostRange;
+import io.runflat.storage.OffsetRange;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ProducerHistory;
 import io.runflat.storage.ReadStatus;
@@ -122,6 +124,16 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
+    public long findMarkerId(int epoch) {
+        return state.epochs.findMarkerId(epoch);
+    }
+
+    @Override
+    public List<EpochMarker> listMarkers(OffsetRange range) {
+        return state.epochs.listMarkers(range);
+    }
+
+    @Override
     public ProducerHistory getProducerHistory() {
         return state.producers;
     }
@@ -140,10 +152,12 @@ final class WalBackedLog implements PartitionLog {
     }
 
     @Override
-    public void appendMarker(int epoch) {
+    public void appendMarker(int epoch, long markerId) {
         if (!core.isClosed()) {
-            state.appendMarker(epoch);
-            journal.logMutation(EntryHeader.Type.MARKER, Unpooled.copyInt(epoch));
+            state.appendMarker(epoch, markerId);
+            journal.logMutation(
+                    EntryHeader.Type.MARKER,
+                    Unpooled.buffer(Integer.BYTES + Long.BYTES).writeInt(epoch).writeLong(markerId));
         }
     }
 

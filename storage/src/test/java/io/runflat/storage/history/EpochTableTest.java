@@ -3,6 +3,7 @@ package io.runflat.storage.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.LogPosition;
+import io.runflat.storage.EpochMarker;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -12,10 +13,10 @@ final class EpochTableTest {
     /** Epoch 4 has no records. */
     @BeforeEach
     void appendMarkers() {
-        table.appendMarker(2, 0);
-        table.appendMarker(4, 10);
-        table.appendMarker(6, 10);
-        table.appendMarker(8, 20);
+        table.appendMarker(2, 0, EpochMarker.UNKNOWN_ID);
+        table.appendMarker(4, 10, EpochMarker.UNKNOWN_ID);
+        table.appendMarker(6, 10, EpochMarker.UNKNOWN_ID);
+        table.appendMarker(8, 20, EpochMarker.UNKNOWN_ID);
     }
 
     @Test
@@ -33,7 +34,7 @@ final class EpochTableTest {
     @Test
     void keepsEpochsThatEndAtTheStartOffsetAndTheLatestDeletedOnes() {
         for (int index = 0; index < EpochTable.RETAINED_DELETED_EPOCH_COUNT - 1; index++) {
-            table.appendMarker(9 + index, 25);
+            table.appendMarker(9 + index, 25, EpochMarker.UNKNOWN_ID);
         }
         EpochTable copy = table.createCopy();
         table.removeEpochsEndingBelow(25);
