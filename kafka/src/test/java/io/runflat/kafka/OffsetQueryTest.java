@@ -123,6 +123,16 @@ class OffsetQueryTest {
     }
 
     @Test
+    void earliestOffsetWaitsForAPendingDeletion() {
+        partition.addBatch(createBatch("none", 1, 1, 2, 3));
+        partition.startOffset = 2;
+        partition.committedStartOffset = 0L;
+        broker.getShard(partition.getId()).getLoop().scheduleMs(300, () -> partition.committedStartOffset = null);
+
+        assertThat(listOffset(-2, 11).offset()).isEqualTo(2);
+    }
+
+    @Test
     void boundsTheWaitForAStalledDisk() {
         partition.lookupsStalled = true;
 

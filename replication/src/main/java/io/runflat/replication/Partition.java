@@ -88,6 +88,9 @@ public interface Partition {
         return getLogStartOffset();
     }
 
+    /** Records that a client waits for the pending deletions, so that a leader with a stalled disk does not defer its handover. */
+    default void recordLogStartWait() {}
+
     /** On a follower, the part of the leader's high watermark that it has learned and received. */
     long getHighWatermark();
 

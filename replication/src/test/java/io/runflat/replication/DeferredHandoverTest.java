@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
+import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.ReadStatus;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -56,6 +58,36 @@ class DeferredHandoverTest {
     void idleConnectionDoesNotKeepTheLeaderWhileATimestampLookupWaits() {
         leader.setReadsStalled(true);
         leader.getPartition().findBatchByTimestamp(0, 0, _ -> {});
+
+        assertHandoverWithin(400);
+    }
+
+    @Test
+    void idleConnectionDoesNotKeepTheLeaderWhileADeletionWaits() {
+        leader.getPartition().advanceLogStartOffset(10, 30_000, _ -> {});
+
+        assertHandoverWithin(400);
+    }
+
+    @Test
+    void deletionThatALaterBatchCommitsDoesNotMoveTheLeader() {
+        leader.getPartition().advanceLogStartOffset(10, 30_000, _ -> {});
+        sendBatches(2_000, 2_000);
+
+        assertThat(leader.getPartition().getCommittedLogStartOffset()).isEqualTo(10);
+        assertThat(hasProposedHandover()).isFalse();
+    }
+
+    @Test
+    void expiryMovesTheLeaderOnlyOnceAReaderWaitsForIt() {
+        leader.renewsLease = true;
+        cluster.topicConfig = TopicConfig.create(Map.of("retention.ms", "1"), Map.of());
+        cluster.publishImage();
+        cluster.waitUntil(() -> leader.getPartition().getLogStartOffset() > 0);
+        cluster.scheduler.runForMs(2_000);
+        assertThat(hasProposedHandover()).isFalse();
+
+        leader.getPartition().recordLogStartWait();
 
         assertHandoverWithin(400);
     }

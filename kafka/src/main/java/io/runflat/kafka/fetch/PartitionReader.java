@@ -78,6 +78,7 @@ final class PartitionReader implements BatchSink {
         if (position.fetchOffset() < replica.getLogStartOffset()) {
             // An election could still undo this deletion.
             CodeProbes.recordHit("kafka.fetch_waits_for_log_start");
+            replica.recordLogStartWait();
             return Result.COMPLETE;
         }
         LogPosition divergence = findDivergence(partition, replica);

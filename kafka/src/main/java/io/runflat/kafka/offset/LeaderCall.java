@@ -88,11 +88,18 @@ final class LeaderCall {
 
     /** For a condition that usually ends within milliseconds, which is less than a client's retry backoff. */
     void retryOrFail(Errors error) {
-        if (retryCount++ < MAX_RETRY_COUNT) {
-            shard.getLoop().scheduleMs(Math.min(retryCount, RETRY_INTERVAL_MS), this::startAttempt);
-        } else {
+        if (!tryScheduleRetry()) {
             completeWithError(error);
         }
+    }
+
+    /** Returns false if no retry is left. */
+    boolean tryScheduleRetry() {
+        if (retryCount++ >= MAX_RETRY_COUNT) {
+            return false;
+        }
+        shard.getLoop().scheduleMs(Math.min(retryCount, RETRY_INTERVAL_MS), this::startAttempt);
+        return true;
     }
 
     void completeWithError(Errors error) {

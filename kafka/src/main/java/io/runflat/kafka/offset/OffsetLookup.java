@@ -57,7 +57,14 @@ record OffsetLookup(
         }
     }
 
+    /** Waits briefly for a pending deletion, since a consumer that starts below it gets OFFSET_OUT_OF_RANGE. */
     private void findEarliestOffset() {
+        if (hasUncommittedDeletion()) {
+            leader.recordLogStartWait();
+            if (call.tryScheduleRetry()) {
+                return;
+            }
+        }
         long offset = leader.getCommittedLogStartOffset();
         if (offset == Partition.UNKNOWN_OFFSET) {
             retryLookup();
@@ -74,6 +81,7 @@ record OffsetLookup(
     /** A search has not seen the deleted records, which an election could restore until their deletion commits. */
     private void completeSearch(RecordPosition record) {
         if (hasUncommittedDeletion()) {
+            leader.recordLogStartWait();
             retryLookup();
         } else {
             completeLookup(record);

@@ -13,6 +13,8 @@ public final class DiskWaits {
     private long readStartMs = NO_WAIT;
     private long lookupStartMs = NO_WAIT;
     private int lookupCount;
+    private long logStartWaitMs = NO_WAIT;
+    private int pendingLogStartCount;
     private long lastHeldBatchMs = -HELD_BATCH_RETENTION_MS;
 
     DiskWaits() {}
@@ -37,13 +39,34 @@ public final class DiskWaits {
         }
     }
 
+    void recordPendingLogStart() {
+        pendingLogStartCount++;
+    }
+
+    /** Without a later batch, a deletion commits only once it is durable on the leader too. */
+    public void recordLogStartWait(long nowMs) {
+        if (pendingLogStartCount > 0) {
+            logStartWaitMs = Math.min(logStartWaitMs, nowMs);
+        }
+    }
+
+    void recordDurableLogStart() {
+        if (--pendingLogStartCount == 0) {
+            endLogStartWait();
+        }
+    }
+
+    void endLogStartWait() {
+        logStartWaitMs = NO_WAIT;
+    }
+
     /** Records a batch that waits for memory, and whose retry would keep its order on another leader. */
     public void recordHeldBatch(long nowMs) {
         lastHeldBatchMs = nowMs;
     }
 
     boolean hasWaitingClient(long nowMs) {
-        return Math.min(readStartMs, lookupStartMs) <= nowMs - SLOW_READ_MS
+        return Math.min(logStartWaitMs, Math.min(readStartMs, lookupStartMs)) <= nowMs - SLOW_READ_MS
                 || nowMs - lastHeldBatchMs < HELD_BATCH_RETENTION_MS;
     }
 }

@@ -230,7 +230,14 @@ public final class Leader implements OutboundStream.Listener {
 
     private void changeLogStart(long offset, int timeoutMs, @Nullable Consumer<PartitionError> callback) {
         logStart.addChange(offset, timeoutMs, callback);
-        log.advanceStartOffset(offset, () -> onLogStartDurable(self, offset));
+        diskWaits.recordPendingLogStart();
+        if (callback != null) {
+            diskWaits.recordLogStartWait(shard.getTimeMs());
+        }
+        log.advanceStartOffset(offset, () -> {
+            diskWaits.recordDurableLogStart();
+            onLogStartDurable(self, offset);
+        });
         streams.scheduleSend(0);
         tickTask.activate();
     }
@@ -377,6 +384,9 @@ public final class Leader implements OutboundStream.Listener {
 
         PartitionInfo info = replica.getInfo();
         isrPolicy.proposeRemovals();
+        if (!logStart.hasPendingChanges()) {
+            diskWaits.endLogStartWait();
+        }
         handover.updateState(!pendingAppends.isEmpty());
         proposeHandover();
         if (info.isr().size() < info.replicas().size()) {

@@ -286,6 +286,13 @@ final class Replica implements Partition, PartitionLog.Listener {
     }
 
     @Override
+    public void recordLogStartWait() {
+        if (leader != null) {
+            leader.getDiskWaits().recordLogStartWait(state.getShard().getTimeMs());
+        }
+    }
+
+    @Override
     public long getHighWatermark() {
         return log.getCommittedOffset();
     }
