@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reassignments and replacements converge while brokers or disks never return. */
 class LostReplicaTest extends SubstituteFixture {
@@ -57,6 +59,59 @@ class LostReplicaTest extends SubstituteFixture {
         completeReassignment();
 
         assertThat(getPartition().getAssignedReplicas()).containsExactly(1, 4, 3);
+    }
+
+    @Test
+    void moveCompletesWithoutALostRetainedReplicaThatWasIncomplete() {
+        startCluster(4);
+        reassignPartition(1, 2, 4);
+        changeIsr(List.of(1, 2, 3, 4), List.of(2));
+        int clusterVersion = cluster.getImage().clusterVersion();
+        assertThat(getPartition().areTargetsReady(clusterVersion)).isFalse();
+
+        cluster.crashBroker(2);
+
+        assertThat(getPartition().areTargetsReady(clusterVersion)).isTrue();
+        assertThat(sendProposal(Action.COMPLETE_REASSIGNMENT, List.of(1, 4), List.of(4)))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+        completeReassignment();
+        assertThat(getPartition().getAssignedReplicas()).containsExactly(1, 2, 4);
+        assertThat(getPartition().isComplete(2)).isFalse();
+    }
+
+    /** Broker 2 is the leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void fullSourceLeavesTheIsrBeforeAFullRetainedReplica(int retainedId) {
+        startCluster(4);
+        fillDirectories(1, 2, 3);
+        reassignPartition(1, retainedId, 4);
+
+        changeIsr(List.of(2, 3, 4), List.of());
+        runForMs(1_000);
+
+        assertThat(getPartition().isr()).containsExactlyInAnyOrder(retainedId, 4);
+        completeReassignment();
+    }
+
+    @Test
+    void fullRetainedReplicaReplacesOnlyAFullSourceInTheIsr() {
+        startCluster(4);
+        reassignPartition(1, 2, 4);
+        changeIsr(List.of(1, 2, 3, 4), List.of());
+        fillDirectories(1, 2);
+        assertThat(sendProposal(Action.CHANGE_ISR, List.of(2, 3, 4), null))
+                .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+
+        fillDirectories(3);
+        changeIsr(List.of(2, 3, 4), List.of());
+
+        assertThat(getPartition().isr()).containsExactlyInAnyOrder(2, 4);
+        for (int brokerId : List.of(1, 3)) {
+            assertThat(sendProposal(Action.CHANGE_ISR, List.of(brokerId, 2, 4), null))
+                    .isEqualTo(ControllerError.INELIGIBLE_REPLICA);
+        }
+        completeReassignment();
     }
 
     @Test
@@ -225,6 +280,13 @@ class LostReplicaTest extends SubstituteFixture {
                 .noneMatch(directory -> directory.id().equals(replacedId))
                 .extracting(BrokerInfo.Directory::health)
                 .containsExactly(DirectoryHealth.HEALTHY, DirectoryHealth.FAILED);
+    }
+
+    private void fillDirectories(int... brokerIds) {
+        for (int brokerId : brokerIds) {
+            cluster.getBroker(brokerId).directory.health = DirectoryHealth.FULL;
+            runForMs(2_000);
+        }
     }
 
     private void reassignPartition(Integer... targetReplicas) {

@@ -275,13 +275,33 @@ public record PartitionInfo(
         return !targetReplicas.isEmpty()
                 && targetReplicas.size() >= getAssignedReplicas().size() - addingReplicas.size()
                 && getTargetIsr().size() >= minInsyncReplicas
-                && targetReplicas.stream().allMatch(id -> isComplete(id) && (isr.contains(id) || isRetainedTarget(id)));
+                && targetReplicas.stream().allMatch(id -> isr.contains(id) ? isComplete(id) : isRetainedTarget(id));
+    }
+
+    /** Returns the targets that must be complete and undamaged before the current reassignment completes. */
+    public List<Integer> getRequiredTargets() {
+        return canCompleteWithAbsentTargets() ? getTargetIsr() : targetReplicas;
     }
 
     private boolean isRetainedTarget(int brokerId) {
         return !addingReplicas.contains(brokerId)
                 && !getDirectoryId(brokerId).equals(DirectoryId.NONE)
                 && getSlotOwner(brokerId) == brokerId;
+    }
+
+    /**
+     * Returns whether {@code brokerId} takes precedence over {@code otherId} for the ISR. In equal conditions, a complete
+     * replica that a reassignment retains precedes one that it drops, because the completion needs k targets in the ISR.
+     */
+    public boolean hasIsrPrecedence(
+            int brokerId, ReplicaCondition condition, int otherId, ReplicaCondition otherCondition) {
+        if (condition != otherCondition) {
+            return condition.isBetterThan(otherCondition);
+        }
+        return targetReplicas.contains(brokerId)
+                && isRetainedTarget(brokerId)
+                && isComplete(brokerId)
+                && getRemovingReplicas().contains(getSlot(otherId));
     }
 
     /** Returns the ISR that a completion of the current reassignment would leave. */
@@ -320,7 +340,11 @@ public record PartitionInfo(
         for (int memberId : isr) {
             BrokerInfo member = findBroker.apply(memberId);
             if (member != null
-                    && !condition.isBetterThan(ReplicaCondition.evaluateReplica(member, getDirectoryId(memberId)))) {
+                    && !hasIsrPrecedence(
+                            broker.id(),
+                            condition,
+                            memberId,
+                            ReplicaCondition.evaluateReplica(member, getDirectoryId(memberId)))) {
                 memberCount++;
             }
         }
@@ -333,8 +357,7 @@ public record PartitionInfo(
      */
     public boolean isReassignmentAwaitingRepair(PartitionId partitionId, IntFunction<@Nullable BrokerInfo> findBroker) {
         Predicate<Integer> isDamaged = brokerId -> isDamaged(brokerId, partitionId, findBroker);
-        List<Integer> requiredTargets = canCompleteWithAbsentTargets() ? getTargetIsr() : targetReplicas;
-        return requiredTargets.stream().anyMatch(isDamaged)
+        return getRequiredTargets().stream().anyMatch(isDamaged)
                 && !getRemovingReplicas().stream().allMatch(isDamaged);
     }
 

@@ -140,7 +140,8 @@ public final class IsrProposals {
                 || targetReplicas.stream().map(partition::getDirectoryId).anyMatch(DirectoryId.NONE::equals)) {
             return INVALID_REQUEST;
         }
-        if (!targetReplicas.stream().allMatch(change::isComplete)) {
+        List<Integer> requiredTargets = partition.getRequiredTargets();
+        if (!requiredTargets.stream().allMatch(change::isComplete)) {
             return INELIGIBLE_REPLICA;
         }
         if (partition.isReassignmentAwaitingRepair(proposal.partitionId(), state::findBroker)) {

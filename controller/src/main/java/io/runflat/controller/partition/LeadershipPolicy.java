@@ -70,14 +70,18 @@ final class LeadershipPolicy {
             for (int brokerId : change.getIsr()) {
                 ReplicaCondition condition = getCondition(change, brokerId);
                 if (brokerId != change.getLeader()
-                        && worstCondition.isBetterThan(condition)
+                        && condition != ReplicaCondition.HEALTHY
+                        && change.getCurrent().hasIsrPrecedence(worst, worstCondition, brokerId, condition)
                         && !isAwaitingSwap(change, brokerId)) {
                     worst = brokerId;
                     worstCondition = condition;
                 }
             }
-            boolean isLeaderWorse = worstCondition.isBetterThan(getCondition(change, change.getLeader()));
-            if (worst == NO_BROKER || (isLeaderWorse && change.getIsr().size() - 1 == change.getMinInsyncReplicas())) {
+            int leader = change.getLeader();
+            if (worst == NO_BROKER
+                    || (change.getIsr().size() - 1 == change.getMinInsyncReplicas()
+                            && change.getCurrent()
+                                    .hasIsrPrecedence(worst, worstCondition, leader, getCondition(change, leader)))) {
                 return;
             }
             change.removeFromIsr(worst);
