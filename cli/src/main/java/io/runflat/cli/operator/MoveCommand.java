@@ -1,11 +1,10 @@
 package io.runflat.cli.operator;
 
 import io.runflat.cli.operator.ClusterConnection.ClusterState;
+import io.runflat.controller.placement.ReassignmentPlanner;
 import io.runflat.controller.placement.ReassignmentPlanner.Move;
-import io.runflat.controller.placement.ReplicaPlacer;
 import io.runflat.local.CommandException;
 import io.runflat.local.Units;
-import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.BrokerSetting;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -95,10 +93,8 @@ abstract class MoveCommand extends OperatorCommand {
                     spec.commandLine(), "--max-moves-per-broker is " + maxMovesPerBroker + "; expected at least 1");
         }
         try (ClusterConnection cluster = connection.openConnection()) {
-            Set<Integer> expectedBrokerIds = cluster.readState().image().brokers().values().stream()
-                    .filter(ReplicaPlacer::isAvailable)
-                    .map(BrokerInfo::id)
-                    .collect(Collectors.toSet());
+            Set<Integer> expectedBrokerIds = ReassignmentPlanner.findExpectedBrokerIds(
+                    cluster.readState().image());
             Function<ClusterState, List<Move>> planner = state -> planMoves(state, expectedBrokerIds);
             List<Move> moves = readPlan(cluster, planner);
             boolean isComplete = moves.isEmpty();

@@ -8,6 +8,7 @@ import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterReassignmentsRequest.Reassignment;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -125,12 +127,14 @@ final class MoveExecutor {
                 .toList();
     }
 
-    /** Returns whether a destination is fenced, or an unfinished partition may need a move that the plan lacks. */
+    /** Returns whether a destination is unusable, or an unfinished partition may need a move that the plan lacks. */
     private boolean isPlanOutdated(ClusterImage image, List<NamedPartition> partitions) {
-        return pendingMoves.stream().anyMatch(move -> hasFencedBroker(image, move.getAddedReplicas()))
+        return pendingMoves.stream()
+                        .anyMatch(
+                                move -> findUnavailableDestination(image, move).isPresent())
                 || listAwaitedPartitions(partitions).stream()
                         .anyMatch(partition -> partition.isReassigning()
-                                ? hasFencedBroker(image, listDestinations(partition.info()))
+                                ? hasUnwritableReplica(image, partition.info(), listDestinations(partition.info()))
                                 : pendingMoves.isEmpty());
     }
 
@@ -156,10 +160,34 @@ final class MoveExecutor {
                 .toList();
     }
 
-    private static boolean hasFencedBroker(ClusterImage image, List<Integer> brokerIds) {
-        return brokerIds.stream()
-                .map(id -> image.brokers().get(id))
-                .anyMatch(broker -> broker == null || broker.fenced());
+    private static boolean hasUnwritableReplica(ClusterImage image, PartitionInfo partition, List<Integer> brokerIds) {
+        return brokerIds.stream().anyMatch(id -> ReassignmentPlanner.isUnwritable(image, partition, id));
+    }
+
+    /** Returns a description of the first destination of {@code move} that is not healthy. */
+    private static Optional<String> findUnavailableDestination(ClusterImage image, Move move) {
+        return describeUnhealthyReplica(
+                image, Objects.requireNonNull(image.findPartition(move.partitionId())), move.getAddedReplicas());
+    }
+
+    private static Optional<String> describeUnhealthyReplica(
+            ClusterImage image, PartitionInfo partition, List<Integer> brokerIds) {
+        for (int brokerId : brokerIds) {
+            BrokerInfo broker = image.brokers().get(brokerId);
+            String reason = switch (ReassignmentPlanner.evaluateTarget(image, partition, brokerId)) {
+                case HEALTHY -> null;
+                case SLOW, UNREACHABLE -> "which is demoted";
+                case DEGRADED -> "whose directory is degraded";
+                case FULL -> "whose directory is full";
+                case SHUTTING_DOWN -> "which is shutting down";
+                case UNAVAILABLE ->
+                    broker == null || broker.fenced() ? "which is fenced" : "whose directory has failed";
+            };
+            if (reason != null) {
+                return Optional.of("broker " + brokerId + ", " + reason);
+            }
+        }
+        return Optional.empty();
     }
 
     /** False once the move has started, or its partition was deleted or reassigned by someone else. */
@@ -178,7 +206,7 @@ final class MoveExecutor {
         List<Move> selected = new ArrayList<>();
         for (int index = 0; index < pendingMoves.size() && selected.size() < MAX_MOVES_PER_REQUEST; index++) {
             Move move = pendingMoves.get(index);
-            if (hasFencedBroker(image, move.getAddedReplicas())) {
+            if (findUnavailableDestination(image, move).isPresent()) {
                 continue;
             }
             PartitionInfo partition = Objects.requireNonNull(image.findPartition(move.partitionId()));
@@ -194,13 +222,13 @@ final class MoveExecutor {
         return selected;
     }
 
-    /** A move that copies no data while it waits for a fenced broker must not delay other moves. */
+    /** A move that copies no data while it waits for an unwritable replica must not delay other moves. */
     static List<Integer> listReceivers(ClusterImage image, PartitionInfo partition) {
-        return hasFencedBroker(image, partition.targetReplicas())
+        return hasUnwritableReplica(image, partition, partition.targetReplicas())
                 ? partition.addingReplicas().stream()
                         .filter(id -> partition.targetReplicas().contains(id)
                                 && !partition.getCompleteIsr().contains(id)
-                                && !hasFencedBroker(image, List.of(id)))
+                                && !ReassignmentPlanner.isUnwritable(image, partition, id))
                         .toList()
                 : partition.addingReplicas();
     }
@@ -238,20 +266,22 @@ final class MoveExecutor {
             if (partition.isOffline()) {
                 return "; " + name + " is offline";
             }
-            for (int brokerId : ReassignmentPlanner.getFinalReplicas(partition.info())) {
-                if (ClusterConnection.requireBroker(image, brokerId).fenced()) {
-                    return "; " + name + " waits for broker " + brokerId + ", which is fenced";
-                }
+            List<Integer> targets = ReassignmentPlanner.getFinalReplicas(partition.info());
+            Optional<String> unhealthy = describeUnhealthyReplica(image, partition.info(), targets);
+            if (unhealthy.isPresent()) {
+                return "; " + name + " waits for " + unhealthy.get();
+            }
+            for (int brokerId : targets) {
                 if (partition.getDamagedReplicas(image).contains(brokerId)) {
                     return "; " + name + " waits for the repair of its replica on broker " + brokerId;
                 }
             }
         }
         return pendingMoves.stream()
-                .flatMap(move -> move.getAddedReplicas().stream())
-                .filter(brokerId -> hasFencedBroker(image, List.of(brokerId)))
+                .flatMap(move -> findUnavailableDestination(image, move).stream())
                 .findFirst()
-                .map(brokerId -> "; destination broker " + brokerId + " is fenced: start it, or drain it if it is lost")
+                .map(destination ->
+                        "; moves wait for destination " + destination + ": restore it, or drain it if it is lost")
                 .orElse("");
     }
 }

@@ -2,6 +2,7 @@ package io.runflat.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
 import io.runflat.metadata.BrokerInfo;
@@ -16,11 +17,32 @@ import org.junit.jupiter.api.Test;
 class MoveExecutorTest {
     @Test
     void fencedDestinationDoesNotCountAgainstTheMoveLimit() {
+        assertFourthBrokerIsNoReceiver(true, DirectoryHealth.HEALTHY);
+    }
+
+    @Test
+    void failedOrFullDestinationDoesNotCountAgainstTheMoveLimit() {
+        assertFourthBrokerIsNoReceiver(false, DirectoryHealth.FAILED);
+        assertFourthBrokerIsNoReceiver(false, DirectoryHealth.FULL);
+    }
+
+    private static void assertFourthBrokerIsNoReceiver(boolean isFenced, DirectoryHealth health) {
         TreeMap<Integer, BrokerInfo> brokers = new TreeMap<>();
         for (int id = 1; id <= 4; id++) {
+            var directory =
+                    new BrokerInfo.Directory(new DirectoryId(id), id == 4 ? health : DirectoryHealth.HEALTHY, 0, null);
             brokers.put(
                     id,
-                    new BrokerInfo(id, 1, null, Map.of(), new Endpoint("broker", id), 1, List.of(), id == 4, false));
+                    new BrokerInfo(
+                            id,
+                            1,
+                            null,
+                            Map.of(),
+                            new Endpoint("broker", id),
+                            1,
+                            List.of(directory),
+                            id == 4 && isFenced,
+                            false));
         }
         ClusterImage image = new ClusterImage(1, 1, brokers, new TreeMap<>(), new TreeMap<>());
         PartitionInfo partition = new PartitionInfo(

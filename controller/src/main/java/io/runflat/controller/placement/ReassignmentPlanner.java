@@ -1,9 +1,11 @@
 package io.runflat.controller.placement;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,13 +23,14 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the reassignments that drain a broker or balance the replica counts. A plan treats a reassignment in progress
- * as complete unless its destination is fenced, so planning again resumes interrupted work. Cordoned brokers receive no
- * replicas. Unavailable ones do only if they are among the {@code expectedBrokerIds}, which were available when the work
- * began, so that a restart costs neither the rack spread nor the balance.
+ * as complete unless its destination is unwritable, so planning again resumes interrupted work. Cordoned brokers receive no
+ * replicas. Unavailable ones do only if they are among the {@code expectedBrokerIds}, which were writable when the work
+ * began, so that a restart or a stall costs neither the rack spread nor the balance.
  */
 public final class ReassignmentPlanner {
     /** A count within this fraction of the mean is balanced. journal/rebalancing.md has the effect on movement. */
@@ -62,6 +65,7 @@ public final class ReassignmentPlanner {
 
     private record Pair(int sourceId, int destinationId) {}
 
+    private final ClusterImage image;
     private final int width;
     private final BrokerRing ring;
     private final Map<Integer, @Nullable String> racks = new HashMap<>();
@@ -71,11 +75,15 @@ public final class ReassignmentPlanner {
     /** The brokers that may receive replicas. */
     private final Map<Integer, Node> nodes = new TreeMap<>();
 
+    /** The brokers that the balance counts: {@code nodes}, and the full ones, which are only sources. */
+    private final Map<Integer, Node> sourceNodes = new TreeMap<>();
+
     /** One element for every partition. Planning changes {@code targetReplicas} in place. */
     private final List<Move> partitions = new ArrayList<>();
 
     private ReassignmentPlanner(
             ClusterImage image, int width, Set<Integer> expectedBrokerIds, IntPredicate isExcluded) {
+        this.image = image;
         this.width = width;
         image.brokers().forEach((brokerId, broker) -> racks.put(brokerId, broker.rack()));
         this.ring = new BrokerRing(image.brokers().values().stream()
@@ -87,8 +95,11 @@ public final class ReassignmentPlanner {
             boolean isAvailable = ReplicaPlacer.isAvailable(broker);
             if (isAvailable || expectedBrokerIds.contains(broker.id())) {
                 nodes.put(broker.id(), new Node(broker.id(), isAvailable));
+            } else if (evaluateBroker(broker) == ReplicaCondition.FULL) {
+                sourceNodes.put(broker.id(), new Node(broker.id(), false));
             }
         }
+        sourceNodes.putAll(nodes);
         for (TopicInfo topic : image.topics().values()) {
             for (int index = 0; index < topic.partitions().size(); index++) {
                 List<Integer> replicas = getFinalReplicas(topic.partitions().get(index));
@@ -103,7 +114,7 @@ public final class ReassignmentPlanner {
         Map<Integer, List<Move>> partitionsByBroker = new TreeMap<>();
         for (Move partition : partitions) {
             partition.replicas().stream()
-                    .filter(nodes::containsKey)
+                    .filter(sourceNodes::containsKey)
                     .forEach(brokerId -> partitionsByBroker
                             .computeIfAbsent(brokerId, _ -> new ArrayList<>())
                             .add(partition));
@@ -112,6 +123,32 @@ public final class ReassignmentPlanner {
             Collections.shuffle(brokerPartitions, random);
             getNode(brokerId).partitions.addAll(brokerPartitions);
         });
+    }
+
+    /** Returns the brokers that can store replicas. That includes degraded and demoted ones, which usually recover. */
+    public static Set<Integer> findExpectedBrokerIds(ClusterImage image) {
+        return image.brokers().values().stream()
+                .filter(broker -> evaluateBroker(broker).isBetterThan(ReplicaCondition.FULL))
+                .map(BrokerInfo::id)
+                .collect(Collectors.toSet());
+    }
+
+    private static ReplicaCondition evaluateBroker(BrokerInfo broker) {
+        return ReplicaCondition.evaluateCandidate(broker, DirectoryId.NONE);
+    }
+
+    /** Returns the condition of the replica that {@code brokerId} has or would get. */
+    public static ReplicaCondition evaluateTarget(ClusterImage image, PartitionInfo partition, int brokerId) {
+        BrokerInfo broker = image.brokers().get(brokerId);
+        return broker == null
+                ? ReplicaCondition.UNAVAILABLE
+                : ReplicaCondition.evaluateCandidate(broker, partition.getDirectoryId(brokerId));
+    }
+
+    /** Returns whether {@code brokerId} is fenced, or its directory for {@code partition} is failed or full. */
+    public static boolean isUnwritable(ClusterImage image, PartitionInfo partition, int brokerId) {
+        ReplicaCondition condition = evaluateTarget(image, partition, brokerId);
+        return condition == ReplicaCondition.UNAVAILABLE || condition == ReplicaCondition.FULL;
     }
 
     /** Returns the replicas that the partition has once any reassignment or permanent replacement is complete. */
@@ -129,8 +166,8 @@ public final class ReassignmentPlanner {
     public static List<Move> planDrain(ClusterImage image, int width, int brokerId, Set<Integer> expectedBrokerIds) {
         ReassignmentPlanner planner = new ReassignmentPlanner(image, width, expectedBrokerIds, id -> id == brokerId);
         planner.replaceReplicas(id -> id == brokerId);
-        planner.replaceFencedDestinations(
-                image, (partition, _) -> partition.replicas().contains(brokerId));
+        planner.replaceUnwritableDestinations(
+                (partition, _) -> partition.replicas().contains(brokerId));
         return planner.collectMoves();
     }
 
@@ -143,7 +180,7 @@ public final class ReassignmentPlanner {
         ReassignmentPlanner planner = new ReassignmentPlanner(image, width, expectedBrokerIds, _ -> false);
         planner.replaceReplicas(image.overrides()::isCordoned);
         // An expected broker keeps its moves, because the balance would assign it as many others.
-        planner.replaceFencedDestinations(image, (_, destinationId) -> !planner.nodes.containsKey(destinationId));
+        planner.replaceUnwritableDestinations((_, destinationId) -> !planner.nodes.containsKey(destinationId));
         planner.partitions.forEach(planner::resolveRackConflicts);
         planner.balanceReplicas(true);
         planner.balanceReplicas(false);
@@ -167,17 +204,17 @@ public final class ReassignmentPlanner {
         }
     }
 
-    /** Redirects the moves in progress whose destination is fenced, unless it is expected and that adds a rack conflict. */
-    private void replaceFencedDestinations(ClusterImage image, BiPredicate<PartitionInfo, Integer> isIncluded) {
+    /** Redirects the moves in progress whose destination is unwritable, unless it is expected and that adds a rack conflict. */
+    private void replaceUnwritableDestinations(BiPredicate<PartitionInfo, Integer> isIncluded) {
         for (Move partition : partitions) {
-            PartitionInfo info = Objects.requireNonNull(image.findPartition(partition.partitionId()));
+            PartitionInfo info = getInfo(partition);
             for (int brokerId : info.addingReplicas()) {
                 if (isIncluded.test(info, brokerId)
-                        && Objects.requireNonNull(image.brokers().get(brokerId)).fenced()
+                        && isUnwritable(image, info, brokerId)
                         && partition.targetReplicas().contains(brokerId)
                         && !partition.targetReplicas().containsAll(nodes.keySet())) {
                     Node destination = selectDestination(partition, brokerId);
-                    if (destination.available
+                    if (isAvailable(info, destination)
                             && (!nodes.containsKey(brokerId)
                                     || countRackConflicts(partition, brokerId, destination.brokerId)
                                             <= countRackConflicts(partition, brokerId, brokerId))) {
@@ -194,7 +231,7 @@ public final class ReassignmentPlanner {
             if (conflictCount > 0 && !partition.targetReplicas().containsAll(nodes.keySet())) {
                 Node destination = selectDestination(partition, sourceId);
                 if (computePenalty(partition, sourceId, destination.brokerId) / RACK_PENALTY < conflictCount) {
-                    if (nodes.containsKey(sourceId)) {
+                    if (sourceNodes.containsKey(sourceId)) {
                         getNode(sourceId).partitions.remove(partition);
                     }
                     moveReplica(partition, sourceId, destination);
@@ -204,10 +241,11 @@ public final class ReassignmentPlanner {
     }
 
     private Node selectDestination(Move partition, int sourceId) {
+        PartitionInfo info = getInfo(partition);
         return nodes.values().stream()
                 .filter(node -> !partition.targetReplicas().contains(node.brokerId))
                 .min(Comparator.<Node>comparingInt(node -> countRackConflicts(partition, sourceId, node.brokerId))
-                        .thenComparing(node -> !node.available)
+                        .thenComparing(node -> !isAvailable(info, node))
                         .thenComparingInt(node -> computePenalty(partition, sourceId, node.brokerId))
                         .thenComparingInt(Node::getReplicaCount))
                 .orElseThrow(() -> new IllegalArgumentException("The replica of " + partition.topic() + "-"
@@ -215,6 +253,13 @@ public final class ReassignmentPlanner {
                         + " has no destination: the partition needs "
                         + partition.replicas().size()
                         + " brokers, and only " + nodes.keySet() + " are available and not cordoned"));
+    }
+
+    /** A substitute or a former destination may have its replica in an unhealthy directory beside a healthy one. */
+    private boolean isAvailable(PartitionInfo partition, Node node) {
+        return partition.replicas().contains(node.brokerId)
+                ? evaluateTarget(image, partition, node.brokerId) == ReplicaCondition.HEALTHY
+                : node.available;
     }
 
     /** Each move lowers the sum of the squared counts, so the loop ends. */
@@ -228,10 +273,13 @@ public final class ReassignmentPlanner {
     }
 
     private boolean moveOneReplica(double meanCount, boolean keepsPeers, Set<Pair> exhaustedPairs) {
-        List<Node> ascending = nodes.values().stream()
+        List<Node> ascending = sourceNodes.values().stream()
                 .sorted(Comparator.comparingInt(Node::getReplicaCount))
                 .toList();
         for (Node destination : ascending) {
+            if (!nodes.containsKey(destination.brokerId)) {
+                continue;
+            }
             for (Node source : ascending.reversed()) {
                 if (!isImbalanced(source.getReplicaCount(), destination.getReplicaCount(), meanCount)) {
                     break;
@@ -250,7 +298,8 @@ public final class ReassignmentPlanner {
     private boolean moveAnyReplica(Node source, Node destination, boolean keepsPeers) {
         for (int remaining = source.getReplicaCount(); remaining > 0; remaining--) {
             Move partition = source.partitions.remove();
-            if (!partition.targetReplicas().contains(destination.brokerId)) {
+            if (!partition.targetReplicas().contains(destination.brokerId)
+                    && canReleaseSource(partition, source.brokerId)) {
                 int current = computePenalty(partition, source.brokerId, source.brokerId);
                 int changed = computePenalty(partition, source.brokerId, destination.brokerId);
                 if (changed / RACK_PENALTY <= current / RACK_PENALTY && (!keepsPeers || changed % RACK_PENALTY == 0)) {
@@ -266,13 +315,22 @@ public final class ReassignmentPlanner {
         return false;
     }
 
+    /** A writable source stays in the ISR, so its move does not complete, while fewer than k targets are writable. */
+    private boolean canReleaseSource(Move partition, int sourceId) {
+        long writableCount =
+                partition.targetReplicas().stream().filter(nodes::containsKey).count();
+        return !nodes.containsKey(sourceId)
+                || writableCount == partition.targetReplicas().size()
+                || writableCount >= getInfo(partition).minInsyncReplicas();
+    }
+
     /** Follows a replica that has left its peers with the other replicas, as far as that also improves the balance. */
     private void moveOtherReplicas(Move partition, Node first) {
         List<Integer> movedIds = new ArrayList<>(List.of(first.brokerId));
         Move moved = new Move(partition.partitionId(), partition.topic(), partition.replicas(), movedIds);
         for (int sourceId : List.copyOf(partition.targetReplicas())) {
-            Node source = nodes.get(sourceId);
-            if (source == null || movedIds.contains(sourceId)) {
+            Node source = sourceNodes.get(sourceId);
+            if (source == null || movedIds.contains(sourceId) || !canReleaseSource(partition, sourceId)) {
                 continue;
             }
             int conflictCount = computePenalty(partition, sourceId, sourceId) / RACK_PENALTY;
@@ -299,7 +357,7 @@ public final class ReassignmentPlanner {
     private void balanceLeaders() {
         List<List<Integer>> assignments = partitions.stream()
                 .map(Move::targetReplicas)
-                .filter(replicas -> nodes.containsKey(replicas.getFirst()))
+                .filter(replicas -> sourceNodes.containsKey(replicas.getFirst()))
                 .toList();
         assignments.forEach(replicas -> getNode(replicas.getFirst()).leaderCount++);
         double meanCount = computeMean(node -> node.leaderCount);
@@ -309,7 +367,7 @@ public final class ReassignmentPlanner {
             for (List<Integer> replicas : assignments) {
                 Node leader = getNode(replicas.getFirst());
                 Node successor = replicas.stream()
-                        .filter(nodes::containsKey)
+                        .filter(sourceNodes::containsKey)
                         .map(this::getNode)
                         .min(Comparator.comparingInt(node -> node.leaderCount))
                         .orElseThrow();
@@ -329,7 +387,7 @@ public final class ReassignmentPlanner {
     }
 
     private double computeMean(ToIntFunction<Node> getCount) {
-        return nodes.values().stream().mapToInt(getCount).average().orElse(0);
+        return sourceNodes.values().stream().mapToInt(getCount).average().orElse(0);
     }
 
     /** Rates {@code candidateId} as the replacement of {@code sourceId}, against the replicas that remain. */
@@ -357,7 +415,11 @@ public final class ReassignmentPlanner {
         return conflictCount;
     }
 
+    private PartitionInfo getInfo(Move partition) {
+        return Objects.requireNonNull(image.findPartition(partition.partitionId()));
+    }
+
     private Node getNode(int brokerId) {
-        return Objects.requireNonNull(nodes.get(brokerId), "Broker cannot receive replicas");
+        return Objects.requireNonNull(sourceNodes.get(brokerId), "Broker is neither a source nor a destination");
     }
 }

@@ -129,6 +129,54 @@ class ReassignmentPlannerTest {
                 .containsExactly(List.of(4, 1, 2));
     }
 
+    @Test
+    void drainKeepsTheRackOfADegradedDestination() {
+        createCluster(6, 0);
+        putPartition(0, List.of(0, 1, 2), List.of());
+        addBroker(3, false, DirectoryHealth.DEGRADED);
+        ClusterImage image = state.createImage(1);
+
+        assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, ReassignmentPlanner.findExpectedBrokerIds(image)))
+                .extracting(Move::targetReplicas)
+                .containsExactly(List.of(3, 1, 2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FAILED, 1", "FULL, 1", "DEGRADED, 0"})
+    void drainRedirectsAStartedMoveOnlyIfItsDestinationIsUnwritable(DirectoryHealth health, int expectedMoveCount) {
+        createCluster(7, 0);
+        putPartition(0, List.of(0, 1, 2, 3), List.of(3, 1, 2), List.of(3));
+        addBroker(3, false, health);
+
+        assertThat(ReassignmentPlanner.planDrain(state.createImage(1), WIDTH, 0, Set.of(3)))
+                .extracting(Move::targetReplicas)
+                .isEqualTo(Collections.nCopies(expectedMoveCount, List.of(6, 1, 2)));
+    }
+
+    @Test
+    void rebalanceMovesReplicasFromButNotToAFullBroker() {
+        createCluster(3, 12);
+        addBroker(0, false, DirectoryHealth.FULL);
+        addBroker(3);
+        addBroker(4, false, DirectoryHealth.FULL);
+
+        applyMoves(ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH, Set.of()));
+
+        assertThat(IntStream.range(0, 5).mapToLong(this::countReplicas)).containsExactly(6L, 12L, 12L, 6L, 0L);
+    }
+
+    @Test
+    void rebalanceKeepsTheOnlyWritableReplica() {
+        createCluster(3, 12);
+        addBroker(1, false, DirectoryHealth.FULL);
+        addBroker(2, false, DirectoryHealth.FULL);
+        addBroker(3);
+
+        applyMoves(ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH, Set.of()));
+
+        assertThat(countReplicas(0)).isEqualTo(12);
+    }
+
     private void createCluster(int brokerCount, int partitionCount) {
         IntStream.range(0, brokerCount).forEach(this::addBroker);
         state.applyRecord(new MetadataRecord.Topic(TOPIC_ID, "events", TopicConfig.DEFAULT, null));
@@ -141,7 +189,11 @@ class ReassignmentPlannerTest {
     }
 
     private void addBroker(int id, boolean isFenced) {
-        var directory = new BrokerInfo.Directory(new DirectoryId(id + 1L), DirectoryHealth.HEALTHY, 0, null);
+        addBroker(id, isFenced, DirectoryHealth.HEALTHY);
+    }
+
+    private void addBroker(int id, boolean isFenced, DirectoryHealth health) {
+        var directory = new BrokerInfo.Directory(new DirectoryId(id + 1L), health, 0, null);
         BrokerInfo broker = new BrokerInfo(
                 id,
                 1,
