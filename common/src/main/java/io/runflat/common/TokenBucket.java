@@ -50,6 +50,11 @@ public final class TokenBucket {
         return true;
     }
 
+    public synchronized double getBalance(long nowNanos) {
+        refillTokens(nowNanos);
+        return balance;
+    }
+
     public synchronized boolean isFull(long nowNanos) {
         refillTokens(nowNanos);
         return balance >= capacity;

@@ -66,6 +66,51 @@ class QuotaTest {
         assertThat(broker.getPartition(topic, 0).batches).hasSize(2 * expectedCount);
     }
 
+    /** The mute for 16 exempt requests would exceed the request timeout of 30 s. */
+    @ParameterizedTest
+    @CsvSource({"1, 3", "1, 10", "5, 3"})
+    void producerThatIgnoresTheThrottleTimeIsAnsweredWithinItsRequestTimeout(int inFlightCount, int secondsPerRequest) {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient client = connectSoftware("kafka-python");
+
+        for (int sentCount = inFlightCount; sentCount <= 20; sentCount += inFlightCount) {
+            sendBatches(client, inFlightCount, secondsPerRequest * BYTES_PER_SECOND);
+            for (int i = 0; i < 200 && broker.getPartition(topic, 0).batches.size() < sentCount; i++) {
+                broker.scheduler.runForMs(100);
+            }
+            assertThat(broker.getPartition(topic, 0).batches.size()).isEqualTo(sentCount);
+            receiveProduceResponses(client, inFlightCount);
+        }
+    }
+
+    /** The client has sent these requests before it received the first throttle time. */
+    @ParameterizedTest
+    @CsvSource({"1, 120000", "2, 500000"})
+    void dispatchesRequestsInFlightThatArriveAfterTheThrottledResponse(int earlyRequestCount, int valueSize) {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient client = connectSoftware("apache-kafka-java");
+        sendBatches(client, earlyRequestCount, valueSize);
+        receiveProduceResponses(client, earlyRequestCount);
+
+        sendBatches(client, 5 - earlyRequestCount, valueSize);
+
+        assertThat(broker.getPartition(topic, 0).batches.size()).isEqualTo(5);
+    }
+
+    private void sendBatches(TestClient client, int requestCount, int valueSize) {
+        for (int i = 0; i < requestCount; i++) {
+            client.sendRequest(createProduce(topic, createBatch(valueSize)).setTimeoutMs(30_000), 12);
+        }
+        broker.scheduler.runForMs(10);
+    }
+
+    private void receiveProduceResponses(TestClient client, int responseCount) {
+        broker.getPartition(topic, 0).commitBatches();
+        for (int i = 0; i < responseCount; i++) {
+            client.receiveResponse(ProduceResponseData.class);
+        }
+    }
+
     private TestClient connectSoftware(String softwareName) {
         TestClient client = broker.connectClient();
         client.callApi(
@@ -142,6 +187,33 @@ class QuotaTest {
         assertThat(broker.process.getMonotonicMs() - startMs).isBetween(14_000L, 14_100L);
     }
 
+    /** A consumer whose request timeout is shorter than the mute sends only first requests. */
+    @Test
+    void reconnectingConsumersShareTheRateDuringTheDeficitOfOthers() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.CONSUMER_BYTE_RATE, BYTES_PER_SECOND);
+        IntStream.range(0, 100).forEach(_ -> broker.getPartition(topic, 0).addBatch(createBatch(1_000)));
+        broker.getPartition(topic, 0).addBatch(createBatch(9 * BYTES_PER_SECOND));
+        TestClient established = broker.connectClient();
+        fetchRecordCount(established, 99);
+        fetchRecordCount(established, 100);
+
+        for (int round = 0; round < 3; round++) {
+            int[] recordCounts = IntStream.range(0, 20)
+                    .map(_ -> fetchRecordCount(broker.connectClient(), 0))
+                    .toArray();
+            assertThat(Arrays.copyOf(recordCounts, 5)).doesNotContain(0);
+            assertThat(Arrays.stream(recordCounts).sum()).isBetween(90, 100);
+            broker.scheduler.runForMs(1_000);
+        }
+    }
+
+    private int fetchRecordCount(TestClient client, long offset) {
+        FetchResponseData response = client.callApi(
+                createFetch(topic, createPosition(0, offset)).setMaxWaitMs(0), 12, FetchResponseData.class);
+        return TestRequests.listOffsets(TestRequests.listPartitions(response).getFirst())
+                .size();
+    }
+
     @Test
     void newProducerConnectionWaitsForTheDeficit() {
         setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
@@ -214,6 +286,45 @@ class QuotaTest {
         produceWithoutAcksAndClose(2);
         broker.scheduler.runForMs(3_000);
         assertThat(broker.getPartition(topic, 0).batches).hasSize(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "3"})
+    void requestsOfAClosedConnectionPrecedeThoseOfALaterConnection(int requestCount) {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient established = broker.connectClient();
+        produceBytes(established, 10);
+        produceBytes(broker.connectClient(), 2 * BYTES_PER_SECOND);
+
+        produceWithoutAcksAndClose(requestCount);
+        // The balance now stays negative until after the closed connection's last request is due.
+        produceBytes(established, BYTES_PER_SECOND);
+        TestClient later = broker.connectClient();
+        sendBatches(later, 1, 10);
+
+        for (int i = 1; i <= requestCount; i++) {
+            broker.scheduler.runForMs(i == 1 ? 1_100 : 3_000);
+            assertThat(broker.getPartition(topic, 0).batches.size()).isEqualTo(3 + i);
+        }
+        broker.scheduler.runForMs(4_000);
+        broker.getPartition(topic, 0).commitBatches();
+        var response = later.receiveResponse(ProduceResponseData.class)
+                .responses()
+                .iterator()
+                .next();
+        assertThat(response.partitionResponses().getFirst().baseOffset()).isEqualTo(3 + requestCount);
+    }
+
+    @Test
+    void discardedRequestsAreNotCharged() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        produceWithoutAcksAndClose(8);
+        IntStream.range(0, 5).forEach(_ -> produceWithoutAcksAndClose(1));
+
+        broker.scheduler.runForMs(24_000);
+        sendBatches(broker.connectClient(), 1, 10);
+
+        assertThat(broker.getPartition(topic, 0).batches.size()).isEqualTo(9);
     }
 
     private void produceWithoutAcksAndClose(int requestCount) {

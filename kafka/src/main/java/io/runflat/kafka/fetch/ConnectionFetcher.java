@@ -8,7 +8,6 @@ import io.runflat.kafka.network.ClientMemory;
 import io.runflat.kafka.network.InFlightRequest;
 import io.runflat.kafka.network.MemoryBudget;
 import io.runflat.metadata.ClusterImage;
-import io.runflat.metadata.security.QuotaKey;
 import io.runflat.replication.Shards;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -107,10 +106,9 @@ final class ConnectionFetcher {
         expectedEpoch = FetchMetadata.nextEpoch(data.sessionEpoch());
         request.setWriteListener(() -> finishOperation(cached));
         request.setSuccessorListener(this::endLongPoll);
-        // A response within one second of the quota keeps each pause short.
-        long quota = connection.getSession().getQuota(QuotaKey.Type.CONSUMER_BYTE_RATE, request.getClientId());
-        data.setMaxBytes((int) Math.min(data.maxBytes(), quota));
-        boolean isThrottled = connection.getSession().muteFirstFetch(request.getClientId());
+        long quotaBytes = connection.getSession().admitFetch(request.getClientId());
+        data.setMaxBytes((int) Math.min(data.maxBytes(), quotaBytes));
+        boolean isThrottled = quotaBytes == 0;
         FetchResponseBuilder response =
                 new FetchResponseBuilder(request, brokerId, shards, sessionId, incremental, cached);
         startOperation(new FetchOperation(data, current, response, connection, responseMemory, isThrottled), data);

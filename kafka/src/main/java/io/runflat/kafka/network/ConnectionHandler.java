@@ -251,7 +251,8 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
                 resumeDispatching();
             });
         }
-        return (muteNanos == 0 || session.getMuteExemption().admitsRequest()) && responses.hasCapacity();
+        return (muteNanos == 0 || session.getMuteExemption().admitsRequest(muteNanos, responses.getRequestCount()))
+                && responses.hasCapacity();
     }
 
     private RequestFrameDecoder.SizeRange getFrameSizes() {

@@ -5,7 +5,6 @@ import io.runflat.common.CodeProbes;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.network.RequestDecoder.DecodedRequest;
 import io.runflat.kafka.security.ClientSession;
-import io.runflat.metadata.security.QuotaKey;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -219,7 +218,12 @@ final class RequestDispatcher {
             return;
         }
         ClientSession session = connection.getSession();
-        session.getMuteExemption().recordRequest(frame.readableBytes(), session.getRemainingMuteNanos() > 0);
+        session.getMuteExemption()
+                .recordRequest(
+                        requestClass == RequestClass.PRODUCE,
+                        frame.readableBytes(),
+                        session.getRemainingMuteNanos() > 0,
+                        responses.getRequestCount());
         QueuedResponse response =
                 new QueuedResponse(connection, decoded.api().key(), requestClass, frame.readableBytes());
         Responder responder = new Responder(connection, decoded.header(), heap, responses, response);
@@ -243,13 +247,11 @@ final class RequestDispatcher {
             connection.recordProduceWithoutAcks();
         }
         String clientId = Objects.requireNonNullElse(decoded.header().clientId(), "");
-        // Closed connections accumulate during a deficit, so they must not all pass at its end.
-        return connection.isDraining()
-                ? connection.getSession().muteOnDeficit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId)
-                : connection
-                        .getSession()
-                        .muteFirstProduce(
-                                clientId, sizeBytes, produce.acks() == 0 ? Integer.MAX_VALUE : produce.timeoutMs());
+        boolean awaitsResponse = produce.acks() != 0 && !connection.isDraining();
+        ClientSession session = connection.getSession();
+        return awaitsResponse
+                ? session.muteFirstProduce(clientId, sizeBytes, produce.timeoutMs())
+                : session.muteUntilReservationIsDue(clientId, sizeBytes, connection.isDraining());
     }
 
     /** Closing does not end a mute. Only a producer with acks=0 relies on its remaining requests, so only those are kept. */
@@ -259,6 +261,7 @@ final class RequestDispatcher {
                 retainedBytes > 0 || limits.memory().getClosedConnectionBytes().get() < budget.getLimitBytes() / 2;
         if (connection.hasProducedWithoutAcks() && isRetained) {
             setRetainedBytes(getPendingBytes() + queuedInputBytes.getAsLong());
+            connection.getSession().reserveProduceBytes(retainedBytes);
             suspended = true;
             connection
                     .getShard()
@@ -282,6 +285,7 @@ final class RequestDispatcher {
     void releaseResources() {
         discardPendingFrame();
         setRetainedBytes(0);
+        connection.getSession().releaseReservation();
     }
 
     private void discardPendingFrame() {

@@ -95,6 +95,11 @@ final class ResponseQueue {
                 && (exclusiveResponse.getOutcome() == null || !hasCapacity());
     }
 
+    /** The number of requests whose response is not written yet. */
+    int getRequestCount() {
+        return responses.size();
+    }
+
     boolean isEmpty() {
         return responses.isEmpty();
     }

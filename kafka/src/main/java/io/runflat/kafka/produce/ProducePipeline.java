@@ -66,7 +66,7 @@ final class ProducePipeline {
                 if (operation.isThrottled()
                         && operation.getTiming().reversesRetries()
                         && !batch.readIdentity().isIdempotent()) {
-                    connection.getSession().getMuteExemption().recordForwardableBatch();
+                    connection.getSession().getMuteExemption().recordForwardableBatch(data.timeoutMs());
                 }
                 if (topicError.isFailure()) {
                     operation.setError(response, null, topicError);

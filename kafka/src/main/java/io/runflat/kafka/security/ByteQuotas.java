@@ -20,7 +20,7 @@ public final class ByteQuotas {
     /** Identifies a bucket. {@code user} and {@code clientId} are empty if {@code key} omits them. */
     record Limit(QuotaKey key, String user, String clientId, long bytesPerSecond) {}
 
-    /** {@code overdueBytes} counts the requests of {@link #tryAdmitOverdueRequest}, which are in {@code allBytes} too. */
+    /** {@code overdueBytes} counts the requests of {@link #tryAdmitOverdueRequest} or {@link #chargeFirstFetchedBytes}, which are in {@code allBytes} too. */
     private record Buckets(TokenBucket allBytes, TokenBucket overdueBytes) {}
 
     private final ConcurrentHashMap<Limit, Buckets> buckets = new ConcurrentHashMap<>();
@@ -56,9 +56,9 @@ public final class ByteQuotas {
         return null;
     }
 
-    /** Returns how long the client must pause to be within {@code limit} again. */
-    long chargeBytes(Limit limit, int byteCount, long nowNanos) {
-        return getBuckets(limit, nowNanos).allBytes().consumeTokens(byteCount, nowNanos);
+    /** Returns how long the client must pause to be within {@code limit} again. A negative {@code byteCount} is a refund. */
+    long chargeBytes(Limit limit, long byteCount, long nowNanos) {
+        return getBuckets(limit, nowNanos).allBytes().consumeTokens((double) byteCount, nowNanos);
     }
 
     /**
@@ -68,6 +68,19 @@ public final class ByteQuotas {
     long tryAdmitOverdueRequest(Limit limit, int byteCount, long nowNanos) {
         TokenBucket bucket = getBuckets(limit, nowNanos).overdueBytes();
         return bucket.tryConsumeTokens(byteCount, nowNanos) ? 0 : Math.max(bucket.getWaitNanos(nowNanos), 1);
+    }
+
+    /**
+     * Returns how many bytes a connection's first Fetch may get in spite of a deficit, or 0. It leaves half of the balance, so
+     * that one reconnecting consumer does not starve another.
+     */
+    long getFirstFetchMaxBytes(Limit limit, long nowNanos) {
+        return (long) Math.max(getBuckets(limit, nowNanos).overdueBytes().getBalance(nowNanos) / 2, 0);
+    }
+
+    /** Counts a connection's first response with records, in addition to {@link #chargeBytes}. */
+    void chargeFirstFetchedBytes(Limit limit, int byteCount, long nowNanos) {
+        getBuckets(limit, nowNanos).overdueBytes().consumeTokens(byteCount, nowNanos);
     }
 
     private Buckets getBuckets(Limit limit, long nowNanos) {

@@ -45,6 +45,8 @@ public final class ClientSession {
     private volatile @Nullable String principal;
     private boolean hasProduced;
     private boolean hasFetched;
+    private volatile boolean hasFetchedRecords;
+    private @Nullable ProduceReservation reservation;
 
     /** When the deficit that the first Produce request found on its arrival is repaid. */
     private long firstProduceDueNanos = NOT_MUTED;
@@ -144,32 +146,45 @@ public final class ClientSession {
                 : new Permissions(acls, getPrincipal(), host, config.allowIfNoAcl());
     }
 
-    /** Returns the bytes per second of this client's quota, or {@link Long#MAX_VALUE}. */
-    public long getQuota(QuotaKey.Type type, String clientId) {
-        ByteQuotas.Limit limit = findLimit(type, clientId);
-        return limit == null ? Long.MAX_VALUE : limit.bytesPerSecond();
-    }
-
-    /** Returns the response's {@code throttle_time_ms}, during which the connection is muted. */
+    /**
+     * Returns the response's {@code throttle_time_ms}, during which the connection is muted. A Produce request is charged only on
+     * the connection's loop.
+     */
     public int chargeQuota(QuotaKey.Type type, String clientId, int byteCount) {
         return (int) TimeUnit.NANOSECONDS.toMillis(
                 byteCount == 0 ? getRemainingMuteNanos() : muteForQuota(type, clientId, byteCount));
     }
 
     /**
-     * Returns whether the request is the connection's first Fetch while its quota has a deficit, and then mutes the
-     * connection until that is repaid. Later requests follow a mute for their predecessor, so a new connection gains
-     * nothing. Waiting for a balance of zero instead would let the other connections starve it. Only on the connection's loop.
+     * Returns the quota's limit for the bytes of a Fetch response. One second of the rate keeps each mute short.
+     *
+     * <p>A connection's first Fetch follows no mute, so during a deficit it gets {@link ByteQuotas#getFirstFetchMaxBytes}. A
+     * consumer that times out in each mute sends no other. If the result is 0, the connection is muted until the current
+     * deficit is repaid. Only on the connection's loop.
      */
-    public boolean muteFirstFetch(String clientId) {
+    public long admitFetch(String clientId) {
         boolean isFirst = !hasFetched;
         hasFetched = true;
-        return isFirst && muteOnDeficit(QuotaKey.Type.CONSUMER_BYTE_RATE, clientId);
+        ByteQuotas.Limit limit = findLimit(QuotaKey.Type.CONSUMER_BYTE_RATE, clientId);
+        if (limit == null) {
+            return Long.MAX_VALUE;
+        }
+        long nowNanos = clock.getMonotonicNanos();
+        long deficitNanos = isFirst ? chargeBytes(limit, 0, nowNanos) : 0;
+        if (deficitNanos == 0) {
+            return limit.bytesPerSecond();
+        }
+        long maxBytes = security.quotas().getFirstFetchMaxBytes(limit, nowNanos);
+        if (maxBytes == 0) {
+            muteConnection(deficitNanos, 0, nowNanos);
+        }
+        return maxBytes;
     }
 
     /**
-     * Like {@link #muteFirstFetch}, but the request waits without a response, and calls this again after each mute. After
-     * half of its {@code timeoutMs} it may pass the deficit; see {@link ByteQuotas#tryAdmitOverdueRequest}.
+     * Returns whether the request is the connection's first Produce and must wait for the deficit at its arrival, and then
+     * mutes the connection. The request calls this again after each mute. After half of its {@code timeoutMs} it may pass the
+     * deficit; see {@link ByteQuotas#tryAdmitOverdueRequest}. Only on the connection's loop.
      */
     public boolean muteFirstProduce(String clientId, int byteCount, int timeoutMs) {
         ByteQuotas.Limit limit = hasProduced ? null : findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
@@ -189,9 +204,47 @@ public final class ClientSession {
         return !hasProduced;
     }
 
-    /** Returns whether the quota has a deficit, and then mutes the connection until that is repaid. */
-    public boolean muteOnDeficit(QuotaKey.Type type, String clientId) {
-        return muteForQuota(type, clientId, 0) > 0;
+    /**
+     * Like {@link #muteFirstProduce}, for a request whose client awaits no response. Those accumulate during a deficit and must
+     * not all pass at its end, so each reserves its bytes. If {@code isClosed}, this applies to every request.
+     */
+    public boolean muteUntilReservationIsDue(String clientId, int byteCount, boolean isClosed) {
+        ProduceReservation current = selectReservation(clientId);
+        if (current != null && (isClosed || !hasProduced)) {
+            long nowNanos = clock.getMonotonicNanos();
+            current.reserveBytes(byteCount, nowNanos);
+            long waitNanos = Math.min(current.getWaitNanos(nowNanos), MAX_THROTTLE_NANOS);
+            if (waitNanos > 0) {
+                muteConnection(waitNanos, 0, nowNanos);
+                return true;
+            }
+        }
+        hasProduced = true;
+        return false;
+    }
+
+    /** Replaces the reservation if another quota now applies. Returns null if none does. */
+    private @Nullable ProduceReservation selectReservation(String clientId) {
+        ByteQuotas.Limit limit = findLimit(QuotaKey.Type.PRODUCER_BYTE_RATE, clientId);
+        if (reservation == null || !reservation.getLimit().equals(limit)) {
+            releaseReservation();
+            reservation = limit == null ? null : new ProduceReservation(security.quotas(), limit);
+        }
+        return reservation;
+    }
+
+    /** Reserves a closed connection's input in the quota of the last {@link #muteUntilReservationIsDue}. Only on its loop. */
+    public void reserveProduceBytes(long totalBytes) {
+        if (reservation != null) {
+            reservation.reserveBytes(totalBytes, clock.getMonotonicNanos());
+        }
+    }
+
+    /** Refunds the reserved bytes of requests that were not dispatched. Only on the connection's loop. */
+    public void releaseReservation() {
+        if (reservation != null) {
+            reservation.releaseBytes(clock.getMonotonicNanos());
+        }
     }
 
     /** Returns the duration of the mute in nanoseconds. */
@@ -201,9 +254,25 @@ public final class ClientSession {
             return 0;
         }
         long nowNanos = clock.getMonotonicNanos();
-        long throttleNanos = chargeBytes(limit, byteCount, nowNanos);
+        long throttleNanos = type == QuotaKey.Type.PRODUCER_BYTE_RATE
+                ? chargeProducedBytes(limit, byteCount, nowNanos)
+                : chargeFetchedBytes(limit, byteCount, nowNanos);
         muteConnection(throttleNanos, byteCount, nowNanos);
         return throttleNanos;
+    }
+
+    private long chargeProducedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
+        return reservation != null && reservation.tryConsumeBytes(byteCount)
+                ? Math.min(reservation.getWaitNanos(nowNanos), MAX_THROTTLE_NANOS)
+                : chargeBytes(limit, byteCount, nowNanos);
+    }
+
+    private long chargeFetchedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
+        if (!hasFetchedRecords) {
+            hasFetchedRecords = true;
+            security.quotas().chargeFirstFetchedBytes(limit, byteCount, nowNanos);
+        }
+        return chargeBytes(limit, byteCount, nowNanos);
     }
 
     private long chargeBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
