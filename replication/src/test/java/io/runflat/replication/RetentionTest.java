@@ -207,6 +207,26 @@ class RetentionTest {
         assertStartOffsets(0);
     }
 
+    /** The 96 live batches have 19,200 bytes, and a gap batch follows each of 94. */
+    @Test
+    @ExpectedToFail(value = "gap-batches-count-for-retention", withExceptions = AssertionError.class)
+    void gapBatchesDoNotCountForRetentionBytes() {
+        compactKeys(IntStream.range(0, 190).map(index -> index % 2 == 0 ? index : -1));
+        assertStartOffsets(0);
+    }
+
+    @Test
+    void liveBatchesJustBelowRetentionBytesAreKept() {
+        compactKeys(IntStream.range(0, 190).map(index -> index < 95 ? index : -1));
+        assertStartOffsets(0);
+    }
+
+    private void compactKeys(IntStream keys) {
+        writeWithoutCompaction(keys);
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+    }
+
     @Test
     void restartBetweenThePassesOfABacklogDeletesNothing() {
         writeBacklogWithTombstones(5_000);
