@@ -3,12 +3,18 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.DirectoryHealth;
+import io.runflat.common.RecordBatches;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.storage.ReadStatus;
 import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader with a stalled disk defers its handover for a producer without idempotence, and other clients wait for that disk. */
@@ -149,12 +155,71 @@ class DeferredHandoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "pipelining-producer-keeps-leader-on-slow-disk", withExceptions = AssertionError.class)
     void pipeliningProducerDoesNotDelayAColdRead() {
-        startStalledRead();
+        List<Long> values = startConsumer(3);
         sendBatches(50, 2_000);
 
-        assertThat(hasProposedHandover()).isTrue();
+        assertThat(values).isEqualTo(listInitialValues(3));
+    }
+
+    @Test
+    void coldReadThatAPeerServesDoesNotMoveTheLeader() {
+        startConsumer(0);
+        sendBatches(90, 16_000);
+        cluster.scheduler.runForMs(2_000);
+
+        assertThat(hasProposedHandover()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void coldReadContinuesIfTheReadsOfOnePeerStallToo(int peerId) {
+        cluster.getBroker(peerId).setReadsStalled(true);
+        List<Long> values = startConsumer(0);
+        sendBatches(50, 4_000);
+
+        assertThat(values).isEqualTo(listInitialValues(0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "pipelining-producer-keeps-leader-on-slow-disk", withExceptions = AssertionError.class)
+    void pipeliningProducerDoesNotDelayAnIdempotentBatch() {
+        while (hasMemoryCapacity()) {
+            sendBatches(5, 5);
+        }
+        TestBroker.AppendResult result = leader.append(0, PRODUCER_ID, 0, 0, IDEMPOTENT_CONNECTION_ID);
+        sendBatches(50, 2_000);
+
+        assertThat(result.error == PartitionError.NONE || hasProposedHandover()).isTrue();
+    }
+
+    /** Stalls the leader's reads, and reads the initial batches as a parked fetch does. The returned list grows. */
+    private List<Long> startConsumer(long startOffset) {
+        leader.setReadsStalled(true);
+        List<Long> values = new ArrayList<>();
+        Runnable readTask = () -> {
+            while (startOffset + values.size() < INITIAL_BATCH_COUNT) {
+                int previousCount = values.size();
+                ReadStatus status = leader.getPartition()
+                        .read(
+                                startOffset + previousCount,
+                                TestBroker.BATCH_SIZE,
+                                false,
+                                (source, index, _, _) -> values.add(source.getLong(index + RecordBatches.HEADER_SIZE)));
+                if (status == ReadStatus.PENDING) {
+                    return;
+                }
+                assertThat(values).hasSize(previousCount + 1);
+            }
+        };
+        leader.getPartition().addListener(readTask);
+        readTask.run();
+        assertThat(values).isEmpty();
+        return values;
+    }
+
+    private static List<Long> listInitialValues(long startOffset) {
+        return LongStream.range(startOffset, INITIAL_BATCH_COUNT).boxed().toList();
     }
 
     private boolean hasMemoryCapacity() {

@@ -7,6 +7,7 @@ import static io.runflat.common.DirectoryHealth.HEALTHY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.runflat.common.CodeProbes;
 import io.runflat.common.DirectoryHealth;
 import io.runflat.common.LogPosition;
 import io.runflat.testkit.file.DiskFaults.Operation;
@@ -113,6 +114,19 @@ final class DirectoryHealthTest {
 
         assertThat(log.read(0, 1, 100, true, (_, _, _, _) -> {})).isEqualTo(ReadStatus.PENDING);
         waitForHealth(DEGRADED, 2_700);
+    }
+
+    @Test
+    void abandonedReadsDoNotAccumulateOnADegradedDisk() {
+        stalledReadDegrades();
+        long initialCount = CodeProbes.getCounts().get("storage.cold_read");
+        for (long offset = 1; offset < 100; offset++) {
+            assertThat(log.read(offset, offset + 1, 100, true, (_, _, _, _) -> {}))
+                    .isEqualTo(ReadStatus.PENDING);
+        }
+
+        assertThat(CodeProbes.getCounts().get("storage.cold_read") - initialCount)
+                .isLessThan(8);
     }
 
     @Test

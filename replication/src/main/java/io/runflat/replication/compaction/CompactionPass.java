@@ -9,6 +9,7 @@ import io.runflat.common.EventLoop;
 import io.runflat.common.MalformedDataException;
 import io.runflat.common.ScheduledTask;
 import io.runflat.metadata.TopicConfig;
+import io.runflat.replication.protocol.RangeRequest.Purpose;
 import io.runflat.replication.repair.PeerBatchReader;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.replication.state.Ticker;
@@ -90,7 +91,7 @@ final class CompactionPass {
         this.planEndOffset = log.getCommittedOffset();
         this.ranges = new ArrayList<>(plan.ranges());
         this.compactor = worker.createCompactor(plan);
-        this.peerReader = new PeerBatchReader(replica, transport);
+        this.peerReader = new PeerBatchReader(replica, transport, Purpose.COMPACTION);
         this.callback = callback;
         this.generation = log.getGeneration();
         this.mapEndOffset = plan.cleanOffset();

@@ -24,7 +24,7 @@ public final class DiskWaits {
     }
 
     /** The readers that still wait record their reads again. */
-    void recordCompletedRead() {
+    public void recordCompletedRead() {
         readStartMs = NO_WAIT;
     }
 

@@ -75,6 +75,10 @@ final class Handover {
         return target != PartitionInfo.NO_BROKER && !deferred;
     }
 
+    boolean isDeferred() {
+        return deferred;
+    }
+
     boolean isDraining() {
         return isDrainPending() && shard.getTimeMs() >= drainStartMs;
     }

@@ -131,6 +131,11 @@ public final class Leader implements OutboundStream.Listener {
         return handover.isDraining();
     }
 
+    /** Returns whether this leader stays although its disk is degraded. */
+    public boolean isHandoverDeferred() {
+        return handover.isDeferred();
+    }
+
     /** See {@link ReplicationSender.StreamSource}. */
     public ReplicationSender.@Nullable Stream openStream(Subscription subscription, ReplicationSender sender) {
         return streams.openStream(subscription, sender);

@@ -22,10 +22,16 @@ public record RangeRequest(PartitionId partitionId, long offset, long endOffset,
         /** A consumer waits for the data. */
         READER,
         /** Compaction maps the keys, so the response has no compressed blocks. Needs cluster version 3. */
-        COMPACTION;
+        COMPACTION,
+        /** A consumer waits for the data, which the requester passes on without storing it. Needs cluster version 3. */
+        PROXIED_READ;
+
+        public boolean allowsCompressedBlocks() {
+            return this != COMPACTION && this != PROXIED_READ;
+        }
 
         public WorkClass getWorkClass() {
-            return this == READER ? WorkClass.REPLAY : WorkClass.BACKFILL;
+            return this == READER || this == PROXIED_READ ? WorkClass.REPLAY : WorkClass.BACKFILL;
         }
     }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.runflat.common.RecordBatches;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.replication.protocol.RangeRequest;
+import io.runflat.replication.protocol.RangeRequest.Purpose;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogRanges;
 import io.runflat.storage.OffsetRange;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the batches of an absent range from the peers without storing them, so that compaction can map their keys. It accepts
+ * Reads batches from the peers without storing them, for the key map of compaction or for a consumer. It accepts
  * only data that a backfill could store. Owned by the shard's event loop.
  */
 public final class PeerBatchReader {
@@ -24,11 +25,21 @@ public final class PeerBatchReader {
 
     private final ReplicaState replica;
     private final RangePeers peers;
+    private final Purpose purpose;
     private boolean closed;
 
-    public PeerBatchReader(ReplicaState replica, Transport transport) {
+    /** {@code purpose} must not allow compressed blocks. */
+    public PeerBatchReader(ReplicaState replica, Transport transport, Purpose purpose) {
         this.replica = replica;
-        this.peers = new RangePeers(replica, transport, RangeFetcher.BACKFILL_TIMEOUT_MS);
+        this.purpose = purpose;
+        this.peers = new RangePeers(
+                replica,
+                transport,
+                purpose == Purpose.COMPACTION ? RangeFetcher.BACKFILL_TIMEOUT_MS : RangeFetcher.REPAIR_TIMEOUT_MS);
+    }
+
+    boolean belongsTo(ReplicaState other) {
+        return replica.equals(other);
     }
 
     /**
@@ -50,11 +61,7 @@ public final class PeerBatchReader {
             BrokerInfo peer = remainingPeers.next();
             if (peers.isRunning(peer) && peers.isAdmitted(peer.id()) && peers.hasSameHistory(peer.id())) {
                 RangeRequest request = new RangeRequest(
-                        replica.getId(),
-                        range.startOffset(),
-                        range.endOffset(),
-                        RangeRequest.NO_ANCHOR,
-                        RangeRequest.Purpose.COMPACTION);
+                        replica.getId(), range.startOffset(), range.endOffset(), RangeRequest.NO_ANCHOR, purpose);
                 peers.sendRequest(peer, request, response -> {
                     Result result = response.data() instanceof RangeData.Records records
                                     && replica.getLog().findConflictingMarker(response.markers()) == null
@@ -96,6 +103,13 @@ public final class PeerBatchReader {
             return null;
         }
         OffsetRange validRange = new OffsetRange(range.startOffset(), endOffset);
+        if (purpose == Purpose.PROXIED_READ
+                && records.times().compaction().getPurgeOffset(range.startOffset(), endOffset)
+                        > ranges.getCleanOffset()) {
+            // admitRange could mark local ranges as stale, and their reads would then wait for a write to the slow
+            // disk.
+            return null;
+        }
         int length = validBytes - startIndex;
         return ranges.admitRange(validRange, records.times().compaction())
                 ? new Result(Unpooled.directBuffer(length).writeBytes(data, startIndex, length), validRange)

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 /** Fetches the corrupt, lost and absent ranges of one replica from its peers, whatever its role. */
 public final class RangeFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(RangeFetcher.class);
-    private static final long REPAIR_TIMEOUT_MS = 2_000;
+    static final long REPAIR_TIMEOUT_MS = 2_000;
 
     /** Many backfills may wait for the background budget of one busy peer. */
     static final long BACKFILL_TIMEOUT_MS = 15_000;

@@ -100,9 +100,10 @@ public final class RangeService implements ConnectionListener {
         long offset = request.anchorOffset() > request.offset()
                 ? Math.max(request.offset(), log.getRanges().findRangeStart(request.anchorOffset()))
                 : request.offset();
-        RangeEncoding encoding = connection.getProtocolVersion() == 1 || request.purpose() == Purpose.COMPACTION
-                ? RangeEncoding.BATCHES
-                : RangeEncoding.STORED;
+        RangeEncoding encoding =
+                connection.getProtocolVersion() == 1 || !request.purpose().allowsCompressedBlocks()
+                        ? RangeEncoding.BATCHES
+                        : RangeEncoding.STORED;
         log.getRanges()
                 .readRange(
                         offset,

@@ -20,6 +20,7 @@ import io.runflat.replication.leader.DiskWaits;
 import io.runflat.replication.leader.Leader;
 import io.runflat.replication.leader.ProposalBatcher;
 import io.runflat.replication.leader.ReplicationSenders;
+import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeFetcher;
 import io.runflat.replication.state.ReplicaState;
@@ -41,6 +42,7 @@ final class Replica implements Partition, PartitionLog.Listener {
     private final ReplicationSenders senders;
     private final AppendAdmission admission;
     private final RangeFetcher rangeFetcher;
+    private final PeerReadCache peerReads;
 
     private @Nullable Leader leader;
     private @Nullable Follower follower;
@@ -53,12 +55,14 @@ final class Replica implements Partition, PartitionLog.Listener {
             ReplicationReceivers receivers,
             ReplicationSenders senders,
             RangeFetchScheduler repairs,
+            PeerReadCache peerReads,
             BatchForwarder forwarder) {
         this.state = state;
         this.log = state.getLog();
         this.proposals = proposals;
         this.receivers = receivers;
         this.senders = senders;
+        this.peerReads = peerReads;
         this.admission = new AppendAdmission(state, forwarder, this::findLeader, this::isLeadershipExpected);
         this.rangeFetcher = new RangeFetcher(state, repairs);
         log.setListener(this);
@@ -338,10 +342,19 @@ final class Replica implements Partition, PartitionLog.Listener {
             return ReadStatus.PENDING;
         }
         long endOffset = stale != null ? stale.startOffset() : log.getCommittedOffset();
-        ReadStatus status =
-                offset >= endOffset ? ReadStatus.OK : log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
+        if (offset >= endOffset) {
+            return ReadStatus.OK;
+        }
+        if (leader != null && peerReads.readBatches(state, offset, endOffset, maxBytes, allowOversizedBatch, sink)) {
+            leader.getDiskWaits().recordCompletedRead();
+            return ReadStatus.OK;
+        }
+        ReadStatus status = log.read(offset, endOffset, maxBytes, allowOversizedBatch, sink);
         if (status == ReadStatus.PENDING && leader != null) {
             leader.getDiskWaits().recordPendingRead(state.getShard().getTimeMs());
+            if (leader.isHandoverDeferred()) {
+                peerReads.requestOffset(state, offset);
+            }
         } else if (status == ReadStatus.ABSENT) {
             rangeFetcher.fetchForReader(offset);
             return ReadStatus.PENDING;

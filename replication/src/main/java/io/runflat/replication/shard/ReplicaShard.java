@@ -24,6 +24,7 @@ import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.ForwardingMessages;
 import io.runflat.replication.protocol.RangeRequest;
 import io.runflat.replication.protocol.Subscription;
+import io.runflat.replication.repair.PeerReadCache;
 import io.runflat.replication.repair.RangeFetchScheduler;
 import io.runflat.replication.repair.RangeService;
 import io.runflat.replication.state.ReplicaState;
@@ -54,6 +55,7 @@ final class ReplicaShard implements Shard {
     private final ShardContext context;
     private final ShardLogs logs;
     private final RangeFetchScheduler repairs;
+    private final PeerReadCache peerReads;
     private final BatchForwarder forwarder;
     private final ShardCompactor compactor;
     private final ProposalBatcher proposals;
@@ -84,6 +86,7 @@ final class ReplicaShard implements Shard {
         this.logs = logs;
         this.proposals = new ProposalBatcher(context, controller);
         this.repairs = new RangeFetchScheduler(context.getLoop(), transport);
+        this.peerReads = new PeerReadCache(context.getTicker(), transport);
         this.forwarder = new BatchForwarder(context, transport);
         this.receivers = new ReplicationReceivers(context, transport);
         this.senders = new ReplicationSenders(context, this::openStream);
@@ -250,7 +253,7 @@ final class ReplicaShard implements Shard {
     private void openReplica(TopicInfo topic, PartitionId partitionId) {
         ReplicaState state = logs.openLog(topic, partitionId);
         if (state != null) {
-            Replica replica = new Replica(state, proposals, receivers, senders, repairs, forwarder);
+            Replica replica = new Replica(state, proposals, receivers, senders, repairs, peerReads, forwarder);
             replicas.put(partitionId, replica);
             compactor.updateReplica(state);
             replicaListeners.forEach(listener -> listener.accept(replica));

@@ -1,6 +1,7 @@
 package io.runflat.storage.log;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.ReadStatus;
 import io.runflat.storage.io.BackgroundBudget;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** One log's access to its segments: windows and reads in flight. Owned by the shard's event loop. */
 final class ColdLogReader {
     private static final int MAX_FREE_READS = 8;
+
+    /** A reader that a peer serves leaves its reads behind, and they would accumulate on a degraded disk. */
+    private static final int MAX_DEGRADED_READS = 8;
 
     private final JournaledLog log;
     private final DamageTracker damage;
@@ -66,7 +70,9 @@ final class ColdLogReader {
         if (damageStatus != null) {
             return damageStatus;
         }
-        if (loadingOffsets.add(offset)) {
+        boolean isAtLimit = loadingOffsets.size() >= MAX_DEGRADED_READS
+                && cache.getServices().context().status().getHealth() == DirectoryHealth.DEGRADED;
+        if (!isAtLimit && loadingOffsets.add(offset)) {
             CodeProbes.recordHit("storage.cold_read");
             Window previous = findPreviousWindow(offset);
             long positionHint = previous != null && offset > extent.startOffset()
