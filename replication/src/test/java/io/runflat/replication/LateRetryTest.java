@@ -80,9 +80,6 @@ class LateRetryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "repeated-retry-of-a-deleted-batch-after-an-election",
-            withExceptions = AssertionError.class)
     void deletedBatchKeepsItsResultOnANewLeaderAfterNewBatchesFollowedItsRetry() {
         ByteBuf batch = createBatch(1);
         retryAheadOfNewBatches(batch);
@@ -91,6 +88,25 @@ class LateRetryTest {
         cluster.getBroker(2).clientsReverseRetries = true;
 
         assertThat(sendBatch(batch).error).isEqualTo(PartitionError.NONE);
+    }
+
+    @Test
+    void lastRetryReachesARestartedReplicaThroughAnotherLeader() {
+        useLogAppendTime();
+        ByteBuf batch = createBatch(1);
+        AppendResult original = retryAheadOfNewBatches(batch);
+        deleteRecords();
+        cluster.electLeader(2, List.of(1, 2, 3));
+        TestBroker lastLeader = cluster.getBroker(3);
+        lastLeader.crash();
+        lastLeader.start();
+        cluster.publishImage();
+        cluster.waitForCatchUp(3);
+        cluster.commitValues(7);
+        cluster.electLeader(3, List.of(1, 2, 3));
+        lastLeader.clientsReverseRetries = true;
+
+        assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
     }
 
     /** Like a Java producer that gets no success for sequence 1, but for the four after it, and sends four more behind the retry. */

@@ -9,6 +9,7 @@ import io.runflat.replication.admission.Decision.Reject;
 import io.runflat.replication.admission.Decision.Wait;
 import io.runflat.replication.admission.StoredBatchSearch.Status;
 import io.runflat.replication.leader.Leader;
+import io.runflat.replication.protocol.LastRetry;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.PartitionLog;
 import io.runflat.storage.RememberedBatch;
@@ -19,11 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of {@link AdmissionRules} that compares an idempotent batch with the log, to decide whether it is a retry. */
 final class RetryRules {
     private static final int MAX_SUSPENDED_COUNT = 64;
-    private static final int MAX_LAST_RETRY_COUNT = 1_024;
     private static final Reject TIMED_OUT = new Reject(PartitionError.REQUEST_TIMED_OUT);
-
-    /** {@code original} is valid only in {@code leaderEpoch}, because a later leader may truncate it. */
-    private record LastRetry(BatchIdentity identity, int leaderEpoch, RememberedBatch original) {}
 
     private final ReplicaState replica;
     private final PartitionLog log;
@@ -31,9 +28,6 @@ final class RetryRules {
 
     /** The searches that have outlasted their requests. The next attempt continues them. */
     private final SequencedMap<BatchIdentity, ExpiredBatchSearch> suspendedSearches = new LinkedHashMap<>(0);
-
-    /** The Java producer sends new batches behind its last retry. They evict it from the last five, and it may be retried again. */
-    private final SequencedMap<Long, LastRetry> lastRetriesByProducerId = new LinkedHashMap<>(0);
 
     RetryRules(ReplicaState replica, Runnable resumeLater) {
         this.replica = replica;
@@ -80,7 +74,7 @@ final class RetryRules {
      */
     private Decision decideRemovedBatch(
             IncomingBatch batch, boolean isRemembered, StoredBatchSearch search, Leader leader) {
-        RememberedBatch original = isRemembered || sendsOldRetries(batch) ? findOriginal(batch, leader) : null;
+        RememberedBatch original = isRemembered || sendsOldRetries(batch) ? findOriginal(batch) : null;
         return original == null
                 ? rejectConflict()
                 : new Duplicate(
@@ -94,23 +88,19 @@ final class RetryRules {
     }
 
     private void recordRetry(IncomingBatch batch, Leader leader) {
-        RememberedBatch original = findOriginal(batch, leader);
+        RememberedBatch original = findOriginal(batch);
         if (original != null) {
-            lastRetriesByProducerId.putLast(
-                    batch.identity.producerId(), new LastRetry(batch.identity, leader.getEpoch(), original));
-            if (lastRetriesByProducerId.size() > MAX_LAST_RETRY_COUNT) {
-                lastRetriesByProducerId.pollFirstEntry();
-            }
+            replica.getLastRetries()
+                    .addEntry(
+                            leader.getEpoch(),
+                            new LastRetry(batch.identity, original),
+                            replica.getShard().getTimeMs());
         }
     }
 
-    private @Nullable RememberedBatch findOriginal(IncomingBatch batch, Leader leader) {
-        LastRetry last = lastRetriesByProducerId.get(batch.identity.producerId());
-        return last != null
-                        && last.leaderEpoch() == leader.getEpoch()
-                        && last.identity().equals(batch.identity)
-                ? last.original()
-                : log.getProducerHistory().findBatch(batch.source, batch.index);
+    private @Nullable RememberedBatch findOriginal(IncomingBatch batch) {
+        RememberedBatch original = replica.getLastRetries().findOriginal(batch.identity);
+        return original != null ? original : log.getProducerHistory().findBatch(batch.source, batch.index);
     }
 
     /** Decides a batch of an unknown producer that is otherwise ready to be appended. */

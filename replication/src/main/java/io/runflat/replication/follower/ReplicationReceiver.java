@@ -8,6 +8,7 @@ import io.runflat.metadata.ClusterImage;
 import io.runflat.replication.protocol.AwaitedRetry;
 import io.runflat.replication.protocol.ConnectionKind;
 import io.runflat.replication.protocol.FollowerMessages;
+import io.runflat.replication.protocol.LastRetry;
 import io.runflat.replication.protocol.LeaderMessages;
 import io.runflat.replication.protocol.Subscription;
 import io.runflat.replication.state.AwaitedRetries;
@@ -295,6 +296,15 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     @Override
     public void onRetriesCleared(long streamId) {
         changeRetries(streamId, retries -> retries.truncateTo(0));
+    }
+
+    @Override
+    public void onLastRetry(long streamId, LastRetry retry) {
+        InboundStream stream = findReceivingStream(streamId);
+        if (stream != null) {
+            ReplicaState replica = stream.getReplica();
+            replica.getLastRetries().addEntry(replica.getInfo().leaderEpoch(), retry, shard.getTimeMs());
+        }
     }
 
     private void changeRetries(long streamId, Consumer<AwaitedRetries> change) {

@@ -47,6 +47,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     private final PartitionLog log;
     private final long id;
     private final AwaitedRetrySender retrySender;
+    private final LastRetrySender lastRetrySender;
 
     /** The follower's log end once it has processed all that was sent. */
     private int sentEpoch;
@@ -80,6 +81,7 @@ final class OutboundStream implements ReplicationSender.Stream {
         this.follower = follower;
         this.log = replica.getLog();
         this.retrySender = new AwaitedRetrySender(replica.getAwaitedRetries());
+        this.lastRetrySender = new LastRetrySender(replica.getLastRetries());
         this.id = subscription.streamId();
         this.sentEpoch = subscription.end().epoch();
         this.sentOffset = subscription.end().offset();
@@ -215,6 +217,7 @@ final class OutboundStream implements ReplicationSender.Stream {
         }
         if (sender.getProtocolVersion() >= LeaderMessages.AWAITED_RETRIES_VERSION) {
             retrySender.writeChanges(message, id);
+            lastRetrySender.writeChanges(message, id, replica.getShard().getTimeMs());
         }
         if (confirmationDue) {
             confirmationDue = false;

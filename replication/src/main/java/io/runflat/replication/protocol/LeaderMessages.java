@@ -33,6 +33,7 @@ public final class LeaderMessages {
     private static final byte CONFIRMATION = 23;
     private static final byte LOG_OUTLINE = 24;
     private static final byte MARKER_ID = 25;
+    private static final byte LAST_RETRY = 30;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
@@ -73,6 +74,9 @@ public final class LeaderMessages {
 
         /** Since version 3, before a stream's first data. The leader's entries follow in the same message. */
         void onRetriesCleared(long streamId);
+
+        /** Since version 3. Precedes the batches that were appended after the retry. */
+        void onLastRetry(long streamId, LastRetry retry);
 
         /** Since version 3. {@code highWatermark} covers every commit before the leader received the follower's request. */
         void onConfirmation(long streamId, long highWatermark);
@@ -157,6 +161,10 @@ public final class LeaderMessages {
         Fields.writeEntryHeader(message, RETRIES_CLEARED, streamId);
     }
 
+    public static void writeLastRetry(ByteBuf message, long streamId, LastRetry retry) {
+        retry.writeTo(Fields.writeEntryHeader(message, LAST_RETRY, streamId));
+    }
+
     public static void writeConfirmation(ByteBuf message, long streamId, long highWatermark) {
         Fields.writeEntryHeader(message, CONFIRMATION, streamId).writeLong(highWatermark);
     }
@@ -195,6 +203,7 @@ public final class LeaderMessages {
                 case AWAITED_RETRY -> handler.onAwaitedRetry(streamId, AwaitedRetry.readFrom(message));
                 case RETRY_REMOVED -> handler.onRetryRemoved(streamId, Fields.readLong(message));
                 case RETRIES_CLEARED -> handler.onRetriesCleared(streamId);
+                case LAST_RETRY -> handler.onLastRetry(streamId, LastRetry.readFrom(message));
                 case CONFIRMATION -> handler.onConfirmation(streamId, Fields.readLong(message));
                 case DIVERGED -> handler.onDiverged(streamId, Fields.readPosition(message));
                 case CLOSED -> {

@@ -20,6 +20,7 @@ public final class ReplicaState {
     private final LogStore store;
     private final PartitionLog log;
     private final AwaitedRetries awaitedRetries;
+    private final LastRetries lastRetries = new LastRetries();
     private final UnsequencedProducers unsequencedProducers = new UnsequencedProducers();
     private TopicInfo topic;
     private PartitionInfo info;
@@ -67,6 +68,10 @@ public final class ReplicaState {
 
     public AwaitedRetries getAwaitedRetries() {
         return awaitedRetries;
+    }
+
+    public LastRetries getLastRetries() {
+        return lastRetries;
     }
 
     public UnsequencedProducers getUnsequencedProducers() {
