@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -237,19 +239,64 @@ class ImpairmentTest {
         assertThat(delayReplicationOfLeader(60, 30_000)).isEmpty();
     }
 
-    /** A transfer that saturates the leader's link also delays its probes. Each handover restarts that transfer. */
+    /** A bulk load of small batches saturates the leader's link, which also delays its probes. */
     @Test
     @ExpectedToFail(value = "saturated-link-rotates-leadership", withExceptions = AssertionError.class)
     void linkDelayThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
         startCluster(3);
+        assertThat(delayLinkOfLeader(30_000)).hasSizeLessThan(2);
+    }
+
+    /** Each handover restarts the transfer. */
+    @Test
+    void longTransferThatMovesWithTheLeadershipDemotesAtMostOneBroker() {
+        startCluster(3);
+        reportLongTransfers(brokerId -> cluster.getPartition(partitionId).leader() == brokerId);
+        assertThat(delayLinkOfLeader(110_000)).hasSizeLessThan(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10000", "true, 121000"})
+    void secondSlowBrokerIsDemotedAfterALongTransfer(boolean hasLongTransfer, long timeoutMs) {
+        startCluster(3);
+        reportLongTransfers(brokerId -> brokerId != 3 || hasLongTransfer);
+        slowDown(1, 40, 0);
+        cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+        cluster.network.clearSlowdowns();
+        slowDown(3, 40, 0);
+        cluster.waitUntil(() -> getImpairments().containsKey(3), timeoutMs);
+    }
+
+    @Test
+    void brokerThatAloneHasLongTransfersIsDemotedAgain() {
+        startCluster(3);
+        reportLongTransfers(brokerId -> brokerId == 1);
+        for (int count = 0; count < 2; count++) {
+            cluster.waitUntil(() -> getImpairments().isEmpty(), 27_000);
+            slowDown(1, 40, 0);
+            cluster.waitUntil(() -> !getImpairments().isEmpty(), DETECTION_MS);
+            cluster.network.clearSlowdowns();
+        }
+    }
+
+    private void reportLongTransfers(IntPredicate hasLongTransfer) {
+        IntStream.rangeClosed(1, 3)
+                .forEach(brokerId -> cluster.getBroker(brokerId)
+                        .lifecycle
+                        .getPeerMonitor()
+                        .setLongTransferSupplier(() -> hasLongTransfer.test(brokerId)));
+    }
+
+    /** Returns the brokers that were demoted during {@code durationMs}. */
+    private Set<Integer> delayLinkOfLeader(long durationMs) {
         Set<Integer> demotedIds = new TreeSet<>();
-        for (long elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 50) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 50) {
             cluster.network.clearSlowdowns();
             slowDown(cluster.getPartition(partitionId).leader(), 60, 0);
             cluster.scheduler.runForMs(50);
             demotedIds.addAll(getImpairments().keySet());
         }
-        assertThat(demotedIds).hasSizeLessThan(2);
+        return demotedIds;
     }
 
     @Test

@@ -2,8 +2,6 @@ package io.runflat.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.runflat.common.RecordBatches;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,11 +52,6 @@ class SlowLinkTest {
     }
 
     private void appendLargeBatch(int transferSeconds) {
-        int sizeBytes = transferSeconds * BYTES_PER_SECOND;
-        ByteBuf batch = leader.createBatch(2, 42, 0, 0).writeZero(sizeBytes - TestBroker.BATCH_SIZE);
-        batch.setInt(Long.BYTES, sizeBytes - Long.BYTES - Integer.BYTES);
-        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, leader.process.getWallClockMs());
-        Partition partition = leader.getPartition();
-        leader.execute(() -> partition.append(batch, 0, sizeBytes, 30_000, (_, _) -> {}));
+        leader.appendLargeBatch(0, transferSeconds * BYTES_PER_SECOND);
     }
 }

@@ -211,6 +211,10 @@ final class TestBroker {
         return manager.getStalledPartitions();
     }
 
+    boolean hasLongTransfer() {
+        return manager.hasLongTransfer();
+    }
+
     void stopReads() {
         manager.stopReads();
     }
@@ -273,6 +277,15 @@ final class TestBroker {
         batch.writeLong(value).writeBytes(filling);
         RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
         return batch;
+    }
+
+    /** Appends the first batch of an idempotent producer, and ignores the result. */
+    void appendLargeBatch(int partitionIndex, int sizeBytes) {
+        ByteBuf batch = createBatch(2, 42, 0, 0).writeZero(sizeBytes - BATCH_SIZE);
+        batch.setInt(Long.BYTES, sizeBytes - Long.BYTES - Integer.BYTES);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, process.getWallClockMs());
+        Partition partition = getPartition(partitionIndex);
+        execute(() -> partition.append(batch, 0, sizeBytes, 30_000, (_, _) -> {}));
     }
 
     AppendResult appendBatch(ByteBuf batch, long connectionId) {

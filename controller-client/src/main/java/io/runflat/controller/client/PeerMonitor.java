@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class PeerMonitor {
     private volatile Consumer<Boolean> isolationListener = _ -> {};
     private volatile Runnable silentPeerListener = () -> {};
     private volatile Supplier<List<PartitionId>> stalledPartitionSupplier = List::of;
+    private volatile BooleanSupplier longTransferSupplier = () -> false;
     private @Nullable ScheduledTask probeTask;
     private ClusterImage peersImage = ClusterImage.EMPTY;
     private Peers peers = Peers.NONE;
@@ -119,6 +121,11 @@ public final class PeerMonitor {
         stalledPartitionSupplier = supplier;
     }
 
+    /** {@code supplier} must be thread-safe. See {@link HealthReport#longTransfer}. */
+    public void setLongTransferSupplier(BooleanSupplier supplier) {
+        longTransferSupplier = supplier;
+    }
+
     public HealthReport createReport() {
         List<PartitionId> stalledPartitions = stalledPartitionSupplier.get();
         return new HealthReport(
@@ -129,7 +136,8 @@ public final class PeerMonitor {
                         .orElse(0),
                 links.values().stream().map(PeerLink::createReport).toList(),
                 stalledPartitions.isEmpty() ? null : stalledPartitions,
-                null);
+                null,
+                longTransferSupplier.getAsBoolean() ? Boolean.TRUE : null);
     }
 
     /** Thread-safe. */

@@ -13,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param stalledPartitions partitions that it leads and that cannot commit, or null if there is none
  * @param controllerProbeAgeMs how long the active controller has answered heartbeats but no padded probe, or null if
  *     that is less than 1 s
+ * @param longTransfer true if, within the last 3 s, it was sending a follower one batch that took over 0.5 s; otherwise null
  */
 public record HealthReport(
         Delay schedulingDelay,
         int loopUsagePercent,
         List<Peer> peers,
         @Nullable List<PartitionId> stalledPartitions,
-        @Nullable Long controllerProbeAgeMs) {
+        @Nullable Long controllerProbeAgeMs,
+        @Nullable Boolean longTransfer) {
     public HealthReport(Delay schedulingDelay, int loopUsagePercent, List<Peer> peers) {
-        this(schedulingDelay, loopUsagePercent, peers, null, null);
+        this(schedulingDelay, loopUsagePercent, peers, null, null, null);
     }
 
     public HealthReport removeReplicationDelays() {
@@ -32,11 +34,11 @@ public record HealthReport(
                         peer.unreachable()))
                 .toList();
         return new HealthReport(
-                schedulingDelay, loopUsagePercent, probedPeers, stalledPartitions, controllerProbeAgeMs);
+                schedulingDelay, loopUsagePercent, probedPeers, stalledPartitions, controllerProbeAgeMs, longTransfer);
     }
 
     public HealthReport addControllerProbeAge(@Nullable Long ageMs) {
-        return new HealthReport(schedulingDelay, loopUsagePercent, peers, stalledPartitions, ageMs);
+        return new HealthReport(schedulingDelay, loopUsagePercent, peers, stalledPartitions, ageMs, longTransfer);
     }
 
     /**

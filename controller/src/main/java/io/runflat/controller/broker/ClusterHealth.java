@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,13 @@ final class ClusterHealth {
             probeHealth = new ClusterHealth(probeReports, getMinDelayMs);
         }
         return probeHealth.findOutlier(outlier.brokerId()) == null;
+    }
+
+    /** Returns whether a broker that {@code isIncluded} accepts reports {@link HealthReport#longTransfer}. */
+    boolean hasLongTransfer(IntPredicate isIncluded) {
+        return reports.entrySet().stream()
+                .anyMatch(entry -> isIncluded.test(entry.getKey())
+                        && Boolean.TRUE.equals(entry.getValue().longTransfer()));
     }
 
     /** Returns whether the others can take the outlier's load, or its delay is as high as their overload would cause. */

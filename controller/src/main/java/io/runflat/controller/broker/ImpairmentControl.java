@@ -45,6 +45,7 @@ final class ImpairmentControl {
     private final IntFunction<BrokerSession> getSession;
     private final Writer writer;
     private final LoadDelay loadDelay = new LoadDelay();
+    private final TransferDelay transferDelay = new TransferDelay();
     private long elapsedMs;
     private long remainingStarvationMs;
 
@@ -70,6 +71,7 @@ final class ImpairmentControl {
         remainingStarvationMs =
                 health.isStarved() ? STARVATION_MEMORY_MS : Math.max(0, remainingStarvationMs - elapsedMs);
         loadDelay.advanceTime(elapsedMs);
+        transferDelay.advanceTime(elapsedMs, health);
         elapsedMs = 0;
         if (countImpaired(true) < Math.ceilDiv(brokers.size(), BROKERS_PER_UNREACHABLE_BROKER)) {
             demoteUnreachableBroker(brokers, connectivity);
@@ -130,7 +132,8 @@ final class ImpairmentControl {
                         && getSession.apply(broker.id()).getLiveMs() >= WARM_UP_MS)
                 .map(broker -> health.findOutlier(broker.id()))
                 .filter(Objects::nonNull)
-                .filter(outlier -> !loadDelay.matchOutlier(outlier, health))
+                .filter(outlier ->
+                        !loadDelay.matchOutlier(outlier, health) && !transferDelay.matchOutlier(outlier, health))
                 .filter(outlier -> outlier.isConclusive() && health.isDemotionUseful(outlier))
                 .max(Comparator.comparingInt(Outlier::delayMs))
                 .filter(_ -> countImpaired(false) < Math.ceilDiv(brokers.size(), BROKERS_PER_SLOW_BROKER)
@@ -138,6 +141,7 @@ final class ImpairmentControl {
                 .ifPresent(outlier -> {
                     CodeProbes.recordHit("controller.slow_broker_demoted");
                     loadDelay.recordDemotion(outlier, health);
+                    transferDelay.recordDemotion(outlier, health);
                     demoteBroker(outlier.brokerId(), outlier.impairment(), outlier.description());
                 });
     }

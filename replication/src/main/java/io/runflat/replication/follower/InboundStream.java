@@ -114,6 +114,12 @@ final class InboundStream {
         }
     }
 
+    /** The data entry before the fragments has delivered the epoch and the high watermark. */
+    void onReassembledBatch(ByteBuf batch) {
+        checkFormat(accepted, "Fragments precede the first data entry: streamId=%s", subscription.streamId());
+        onData(replica.getLog().getEndEpoch(), leaderHighWatermark, batch, batch.readerIndex(), batch.readableBytes());
+    }
+
     /** Returns whether the leader has confirmed that the high watermark covers every commit before {@code timeNanos}. Otherwise asks it to. */
     boolean confirmLogEndAfter(long timeNanos) {
         Long highWatermark = confirmation.findHighWatermark(timeNanos);

@@ -48,6 +48,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     private final Runnable closeListener;
     private final Connection connection;
     private final CoalescedTask sendTask;
+    private final FragmentBuffer fragments = new FragmentBuffer();
     private final Long2ObjectHashMap<InboundStream> streams = new Long2ObjectHashMap<>();
     private final ArrayDeque<InboundStream> sendQueue = new ArrayDeque<>();
 
@@ -148,6 +149,9 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
         if (!streams.isEmpty()) {
             lastUseMs = nowMs;
         }
+        if (findReceivingStream(fragments.getStreamId()) == null) {
+            fragments.discardBatch();
+        }
         if (!closed && (nowMs - lastReceiveMs > SILENCE_TIMEOUT_MS || nowMs - lastUseMs > UNUSED_TIMEOUT_MS)) {
             connection.close();
             onClosed(CloseCause.FAILED);
@@ -208,6 +212,23 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
                 double backlogShare =
                         Math.clamp((double) (previousLag - stream.getLag()) / Math.max(1, offsetCount), 0, 1);
                 chargeBacklog(stream.getReplica(), (int) (length * backlogShare));
+            }
+        }
+    }
+
+    @Override
+    public void onFragment(long streamId, int batchBytes, int position, ByteBuf fragment) {
+        InboundStream stream = findReceivingStream(streamId);
+        if (stream == null) {
+            return;
+        }
+        scheduleSend(true);
+        ByteBuf batch = fragments.addFragment(connection, streamId, batchBytes, position, fragment);
+        if (batch != null) {
+            try {
+                stream.onReassembledBatch(batch);
+            } finally {
+                batch.release();
             }
         }
     }
@@ -335,6 +356,7 @@ final class ReplicationReceiver implements ConnectionListener, LeaderMessages.Ha
     @Override
     public void onClosed(CloseCause cause) {
         closed = true;
+        fragments.discardBatch();
         closeListener.run();
         streams.values().forEach(stream -> stream.getFollower().onConnectionLost());
         streams.clear();

@@ -48,6 +48,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     private final long id;
     private final AwaitedRetrySender retrySender;
     private final LastRetrySender lastRetrySender;
+    private final Runnable sendTask = () -> scheduleSend(MAX_CHUNK_BYTES);
 
     /** The follower's log end once it has processed all that was sent. */
     private int sentEpoch;
@@ -62,6 +63,9 @@ final class OutboundStream implements ReplicationSender.Stream {
 
     /** When the follower's open request for a confirmed high watermark arrived. */
     private @Nullable Long confirmationRequestNanos;
+
+    /** Whether the current turn has reached a batch that needs fragments. */
+    private boolean atLargeBatch;
 
     private boolean confirmationDue;
     private boolean queued;
@@ -174,6 +178,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     public void onLost(boolean connectionClosed) {
         closed = true;
         follower.connectionKind = null;
+        sender.getFragments().cancelBatch(id);
         // An ISR member also unsubscribes when it applies an election before this leader does.
         follower.streamLost = connectionClosed;
         listener.onStreamLost();
@@ -189,6 +194,7 @@ final class OutboundStream implements ReplicationSender.Stream {
     private void detachFromSender() {
         closed = true;
         follower.connectionKind = null;
+        sender.getFragments().cancelBatch(id);
         sender.removeStream(id);
     }
 
@@ -224,10 +230,21 @@ final class OutboundStream implements ReplicationSender.Stream {
             CodeProbes.recordHit("replication.follower_log_end_confirmed");
             LeaderMessages.writeConfirmation(message, id, log.getCommittedOffset());
         }
-        if (!writeSnapshotIfNeeded(message)) {
-            return;
+        atLargeBatch = sender.getFragments().hasBatch(id);
+        if (atLargeBatch) {
+            sentOffset = sender.getFragments().writeNextFragment(message);
+            scheduleNextTurn();
+        } else if (writeSnapshotIfNeeded(message)) {
+            continueStream(writeLog(message));
         }
-        continueStream(writeLog(message));
+    }
+
+    private void scheduleNextTurn() {
+        if (atLargeBatch && sender.getFragments().isWindowFull()) {
+            sender.addResponseListener(sendTask);
+        } else {
+            sendTask.run();
+        }
     }
 
     /** Returns false, after ending the stream, if the follower's log is not a prefix of this one. */
@@ -350,8 +367,13 @@ final class OutboundStream implements ReplicationSender.Stream {
             status = ReadStatus.FAILED;
         } else if (sentOffset < endOffset && maxBytes > 0) {
             status = log.read(sentOffset, endOffset, maxBytes, true, (source, index, length, nextOffset) -> {
-                message.writeBytes(source, index, length);
-                sentOffset = nextOffset;
+                if (sender.needsFragments(length)) {
+                    atLargeBatch = true;
+                    sender.getFragments().offerBatch(id, source, index, length);
+                } else {
+                    message.writeBytes(source, index, length);
+                    sentOffset = nextOffset;
+                }
             });
         }
         LeaderMessages.finishData(message, batchesIndex);
@@ -384,7 +406,7 @@ final class OutboundStream implements ReplicationSender.Stream {
         } else if (status == ReadStatus.FAILED) {
             listener.requestTick();
         } else if (status == ReadStatus.OK && !atLogEnd) {
-            scheduleSend(MAX_CHUNK_BYTES);
+            scheduleNextTurn();
         }
     }
 

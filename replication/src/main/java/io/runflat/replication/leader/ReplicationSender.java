@@ -37,6 +37,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     private static final long NOT_WAITING = Long.MAX_VALUE;
     private static final int MAX_MESSAGE_BYTES = 512 * 1024;
+    private static final int MAX_UNFRAGMENTED_BYTES = ConnectionKind.LIVE.getWindowBytes() / 2;
     private static final long KEEP_ALIVE_INTERVAL_MS = RECENT_RESPONSE_MS / 2;
     private static final long RECENT_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(RECENT_RESPONSE_MS);
     private static final long SILENCE_TIMEOUT_MS = 10_000;
@@ -75,6 +76,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     private final ConnectionKind kind;
     private final Connection connection;
     private final CoalescedTask sendTask;
+    private final FragmentSender fragments;
     private final Long2ObjectHashMap<Stream> streams = new Long2ObjectHashMap<>();
     /** Subscriptions that are ahead of or behind this shard's metadata, by stream ID. */
     private final Map<Long, Subscription> deferredSubscriptions = new LinkedHashMap<>();
@@ -114,6 +116,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         this.kind = kind;
         this.connection = connection;
         this.sendTask = new CoalescedTask(shard.getLoop(), this::sendQueued);
+        this.fragments = new FragmentSender(shard, MAX_CHUNK_BYTES);
         this.creditBytes = kind.getWindowBytes();
         this.lastSendNanos = getNanos();
         this.lastEchoedSendNanos = lastSendNanos - RECENT_RESPONSE_NANOS;
@@ -128,6 +131,17 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     int getProtocolVersion() {
         return connection.getProtocolVersion();
+    }
+
+    FragmentSender getFragments() {
+        return fragments;
+    }
+
+    /** Only a single batch can be that large, since it exceeds {@link #MAX_CHUNK_BYTES}. */
+    boolean needsFragments(int sizeBytes) {
+        return sizeBytes > MAX_UNFRAGMENTED_BYTES
+                && kind == ConnectionKind.LIVE
+                && getProtocolVersion() >= LeaderMessages.FRAGMENT_VERSION;
     }
 
     boolean belongsTo(BrokerInfo broker) {
@@ -268,6 +282,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
 
     /** The follower answers every message, so the keep-alive detects a half-open connection at both ends. */
     private boolean onTick() {
+        fragments.onTick();
         if (!closed && withheldCreditBytes > 0) {
             releaseCredit();
             scheduleSend();
@@ -298,13 +313,14 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
     @Override
     public void onHeader(long echoedTimeNanos, int grantedBytes) {
         withheldCreditBytes += grantedBytes;
+        fragments.addCredit(grantedBytes);
         releaseCredit();
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
             if (kind == ConnectionKind.LIVE) {
                 shard.getLoop().recordStage(RecordStage.ROUND_TRIP, echoedTimeNanos);
             }
-            if (kind == ConnectionKind.LIVE && lastSubscription != null) {
+            if (kind == ConnectionKind.LIVE && lastSubscription != null && fragments.takeDelaySample()) {
                 shard.recordFollowerDelay(lastSubscription.brokerId(), getNanos() - echoedTimeNanos);
             }
             // Clamped, so that one pause of the follower does not raise its timeout by much.

@@ -17,6 +17,7 @@ public final class LeaderMessages {
     public static final int AWAITED_RETRIES_VERSION = 3;
     public static final int CONFIRMATION_VERSION = 3;
     public static final int MARKER_ID_VERSION = 3;
+    public static final int FRAGMENT_VERSION = 3;
 
     private static final byte DATA = 1;
     private static final byte VERSION_1_SNAPSHOT = 2;
@@ -34,12 +35,19 @@ public final class LeaderMessages {
     private static final byte LOG_OUTLINE = 24;
     private static final byte MARKER_ID = 25;
     private static final byte LAST_RETRY = 30;
+    private static final byte FRAGMENT = 31;
 
     public interface Handler {
         void onHeader(long sendTimeNanos);
 
         /** Zero or more batches of {@code epoch}. An epoch that is new to the follower implies its marker. */
         void onData(long streamId, int epoch, long highWatermark, ByteBuf source, int index, int length);
+
+        /**
+         * Since version 3. The bytes from {@code position} of one batch of {@code batchBytes}, which continues the stream's last
+         * data entry. The fragments of two batches are not interleaved.
+         */
+        void onFragment(long streamId, int batchBytes, int position, ByteBuf fragment);
 
         /** The leader no longer has the data that the follower needs. The stream continues from the snapshot after its last piece. */
         void onSnapshotPiece(long streamId, SnapshotPiece piece);
@@ -105,6 +113,15 @@ public final class LeaderMessages {
 
     public static void finishData(ByteBuf message, int batchesIndex) {
         message.setInt(batchesIndex - Integer.BYTES, message.writerIndex() - batchesIndex);
+    }
+
+    /** Consumes {@code length} bytes of {@code batch}, which starts at index 0. */
+    public static void writeFragment(ByteBuf message, long streamId, ByteBuf batch, int length) {
+        Fields.writeEntryHeader(message, FRAGMENT, streamId)
+                .writeInt(batch.writerIndex())
+                .writeInt(batch.readerIndex())
+                .writeInt(length)
+                .writeBytes(batch, length);
     }
 
     /** A piece in format version 1 is a whole snapshot, and the only kind that protocol version 1 allows. */
@@ -184,6 +201,14 @@ public final class LeaderMessages {
             long streamId = Fields.readLong(message);
             switch (type) {
                 case DATA -> readData(message, streamId, handler);
+                case FRAGMENT -> {
+                    Fields.requireBytes(message, 2 * Integer.BYTES);
+                    handler.onFragment(
+                            streamId,
+                            message.readInt(),
+                            message.readInt(),
+                            message.readSlice(Fields.readLength(message)));
+                }
                 case VERSION_1_SNAPSHOT ->
                     handler.onSnapshotPiece(streamId, readPiece(message, true, true, FormatVersion.FIRST));
                 case SNAPSHOT_PIECE -> {

@@ -78,6 +78,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
         return backfillTracker.getProgress();
     }
 
+    /** See {@link io.runflat.controller.protocol.HealthReport#longTransfer}. Thread-safe. */
+    public boolean hasLongTransfer() {
+        return shards.stream().anyMatch(ReplicaShard::hasLongTransfer);
+    }
+
     /** See {@link CommitStallMonitor}. Thread-safe. */
     public List<PartitionId> getStalledPartitions() {
         return stallMonitors.stream()

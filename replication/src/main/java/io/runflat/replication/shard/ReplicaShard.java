@@ -105,6 +105,11 @@ final class ReplicaShard implements Shard {
                 connection -> new RangeService(context, connection, this::findLog, repairServices));
     }
 
+    /** Thread-safe. */
+    boolean hasLongTransfer() {
+        return context.hasLongTransfer();
+    }
+
     void startSampling(BackfillTracker tracker) {
         getLoop().schedulePeriodic(BackfillTracker.SAMPLE_INTERVAL_MS, () -> {
             Map<PartitionId, Long> remainingBytes = new LinkedHashMap<>();

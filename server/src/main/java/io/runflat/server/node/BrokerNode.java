@@ -64,6 +64,7 @@ public final class BrokerNode {
                 random);
         lifecycle.getPeerMonitor().setIsolationListener(replicaManager::setIsolated);
         lifecycle.getPeerMonitor().setStalledPartitionSupplier(replicaManager::getStalledPartitions);
+        lifecycle.getPeerMonitor().setLongTransferSupplier(replicaManager::hasLongTransfer);
         replicaManager.setDelayListener(lifecycle.getPeerMonitor()::addReplicationDelay);
         environment.shardLoops().forEach(lifecycle.getPeerMonitor()::monitorLoop);
         for (DataDirectory directory : directories) {
