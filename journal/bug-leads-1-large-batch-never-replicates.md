@@ -8,9 +8,6 @@ A tester (a model) sent one record of 48 MB to brokers that each send at most 10
 
 **Tests.** `SlowLinkTest.largeBatchCommitsAfterOneTransfer`, `RepairTest.waitsForAResponseThatArrivesSlowly`, `NettyTransportTest.reportsThePartsOfALargeMessageBeforeItIsComplete`. In the tester's scenario the record was acknowledged within 10 s, and the longest gap of the other topic was 1.0 s (1 run).
 
-**Still open.** Both showed with 66 MB at 40 Mbit/s.
-
-- The partitions that share the replication connection wait behind the batch: up to 29.5 s. Interleaving needs a protocol that splits a batch. `SlowLinkTest.otherPartitionCommitsDuringTheTransfer` is expected to fail.
-- The saturated link delays the leader's probes, so it is demoted as slow, and its successor starts the transfer again. The relapse backoff lengthens the intervals. One run had no acknowledgment within 90 s, and another had it after 250 s. The reports do not tell this from a second broker with a slow network, which must be demoted. `ImpairmentTest.linkDelayThatMovesWithTheLeadershipDemotesAtMostOneBroker` is expected to fail.
+With 66 MB at 40 Mbit/s, [other partitions waited and the leaders were demoted in turn](bug-large-batch-stalls-partitions-and-rotates-leaders.md).
 
 **Cost.** A repair stays with a peer that answers slowly until the controller marks that peer as impaired. Before, it asked the next peer after 2 s.

@@ -6,8 +6,10 @@
 
 **Fix.** The leader remembers the result of each such producer's last retry, and returns it for the same sequence and checksum. The Java producer sends new batches only behind its last retry, so one entry suffices.
 
-**Still open.** The entry is not replicated, so a new leader lacks it: `LateRetryTest.deletedBatchKeepsItsResultOnANewLeaderAfterNewBatchesFollowedItsRetry` is expected to fail. `DUPLICATE_SEQUENCE_NUMBER` would close that, and was not used because it [acknowledges unverified content](append-admission.md).
+At first a new leader lacked the entry. Now the streams copy it to the followers ahead of the later batches, and a new leader keeps the entries whose batches its log has received. They are only in memory, so a restart of all replicas loses them. `DUPLICATE_SEQUENCE_NUMBER` was not used because it [acknowledges unverified content](append-admission.md).
 
-**Tests.** `LateRetryTest.deletedBatchKeepsItsResultAfterNewBatchesFollowedItsRetry`. `otherRecordsAtTheSequenceOfARetriedBatchAreRefused` guards the fix, and also passes without it.
+**Tests.** `LateRetryTest.deletedBatchKeepsItsResultAfterNewBatchesFollowedItsRetry`, `deletedBatchKeepsItsResultOnANewLeaderAfterNewBatchesFollowedItsRetry`, `lastRetryReachesARestartedReplicaThroughAnotherLeader` and `LastRetriesTest`. `otherRecordsAtTheSequenceOfARetriedBatchAreRefused` guards the fix, and also passes without it.
 
-**Cost.** One more checksum per retry, and up to 1,024 entries per partition.
+**Cost.** One more checksum per retry, and up to 1,024 entries per replica.
+
+**Still open.** `LateRetryTest.lastRetrySurvivesARestartOfAllReplicas` is expected to fail.

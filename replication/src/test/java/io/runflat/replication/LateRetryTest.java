@@ -109,6 +109,19 @@ class LateRetryTest {
         assertThat(sendBatch(batch)).usingRecursiveComparison().isEqualTo(original);
     }
 
+    @Test
+    @ExpectedToFail(value = "repeated-retry-of-a-deleted-batch-after-an-outage", withExceptions = AssertionError.class)
+    void lastRetrySurvivesARestartOfAllReplicas() {
+        ByteBuf batch = createBatch(1);
+        retryAheadOfNewBatches(batch);
+        deleteRecords();
+        cluster.replicas.forEach(brokerId -> cluster.getBroker(brokerId).crash());
+        cluster.replicas.forEach(brokerId -> cluster.getBroker(brokerId).start());
+        cluster.electLeader(1, List.of(1, 2, 3));
+
+        assertThat(sendBatch(batch).error).isEqualTo(PartitionError.NONE);
+    }
+
     /** Like a Java producer that gets no success for sequence 1, but for the four after it, and sends four more behind the retry. */
     private AppendResult retryAheadOfNewBatches(ByteBuf batch) {
         cluster.getBroker(1).clientsReverseRetries = true;
