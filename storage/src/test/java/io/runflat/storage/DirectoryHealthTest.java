@@ -109,6 +109,10 @@ final class DirectoryHealthTest {
 
     @Test
     void stalledReadDegrades() {
+        stallReadUntilDegraded();
+    }
+
+    private void stallReadUntilDegraded() {
         storage.appendCommittedBatches(log, 400, 500);
         storage.readLoop.setStalled(true);
 
@@ -118,7 +122,7 @@ final class DirectoryHealthTest {
 
     @Test
     void abandonedReadsDoNotAccumulateOnADegradedDisk() {
-        stalledReadDegrades();
+        stallReadUntilDegraded();
         long initialCount = CodeProbes.getCounts().get("storage.cold_read");
         for (long offset = 1; offset < 100; offset++) {
             assertThat(log.read(offset, offset + 1, 100, true, (_, _, _, _) -> {}))

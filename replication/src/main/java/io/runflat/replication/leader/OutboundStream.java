@@ -48,6 +48,8 @@ final class OutboundStream implements ReplicationSender.Stream {
     private final long id;
     private final AwaitedRetrySender retrySender;
     private final LastRetrySender lastRetrySender;
+
+    @SuppressWarnings("UnnecessaryLambda") // The set of response listeners needs one identity per stream.
     private final Runnable sendTask = () -> scheduleSend(MAX_CHUNK_BYTES);
 
     /** The follower's log end once it has processed all that was sent. */
