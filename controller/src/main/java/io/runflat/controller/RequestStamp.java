@@ -1,5 +1,6 @@
 package io.runflat.controller;
 
+import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.ClientMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,10 @@ record RequestStamp(
                 && other.age != null
                 && age.connectionId() != other.age.connectionId()
                 && sendTimeMs - age.maxMs() > other.latestStartMs + MAX_TIME_ERROR_MS;
+    }
+
+    boolean mayHaveTimedOutBefore(long timeMs) {
+        return timeMs > earliestStartMs + RequestOrigin.MAX_REORDERING_MS;
     }
 
     @Nullable

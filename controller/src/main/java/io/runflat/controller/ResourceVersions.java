@@ -3,7 +3,6 @@ package io.runflat.controller;
 import io.runflat.common.LatestTimes;
 import io.runflat.common.PartitionId;
 import io.runflat.common.TopicId;
-import io.runflat.controller.client.RequestOrigin;
 import io.runflat.controller.protocol.AllocateProducerIdsRequest;
 import io.runflat.controller.protocol.AlterBrokerConfigsRequest;
 import io.runflat.controller.protocol.AlterCredentialsRequest;
@@ -24,6 +23,8 @@ import io.runflat.controller.protocol.ReportPositionsRequest;
 import io.runflat.controller.protocol.UnregisterBrokerRequest;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.TopicState;
+import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.AclFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,9 @@ final class ResourceVersions {
     /** Like {@link #startTimes}, by resource and client connection. */
     private final LatestTimes connectionStartTimes = new LatestTimes(SLOT_COUNT);
 
+    private final AclChangeHistory<Acl> aclCreations = new AclChangeHistory<>();
+    private final AclChangeHistory<AclFilter> aclDeletions = new AclChangeHistory<>();
+
     ResourceVersions(MetadataState state, long initialVersion) {
         this.state = state;
         Arrays.fill(versions, initialVersion);
@@ -54,7 +58,7 @@ final class ResourceVersions {
 
     /** Call before {@code request} is applied, while the topics that it deletes have names. */
     Access createAccess(ControllerRequest<?> request, RequestStamp stamp) {
-        Access access = new Access(stamp);
+        Access access = new Access(request, stamp);
         switch (request) {
             case CreateTopicsRequest creation ->
                 // The creation of an existing topic changes nothing, and clients rely on its error code.
@@ -120,12 +124,14 @@ final class ResourceVersions {
 
     /** The resources that one request depends on and changes. */
     final class Access {
+        private final ControllerRequest<?> request;
         private final RequestStamp stamp;
         private final List<String> changedKeys = new ArrayList<>();
         private long requiredVersion;
         private long latestStartTimeMs = Long.MIN_VALUE;
 
-        private Access(RequestStamp stamp) {
+        private Access(ControllerRequest<?> request, RequestStamp stamp) {
+            this.request = request;
             this.stamp = stamp;
         }
 
@@ -136,10 +142,26 @@ final class ResourceVersions {
 
         /** Returns whether a conflicting change may have been requested after the client of this request had timed out. */
         boolean hasNewerChange() {
-            return latestStartTimeMs > stamp.earliestStartMs() + RequestOrigin.MAX_REORDERING_MS;
+            return stamp.mayHaveTimedOutBefore(latestStartTimeMs)
+                    && switch (request) {
+                        // All ACLs share two keys, so the time alone does not show a conflict.
+                        case CreateAclsRequest creation ->
+                            aclDeletions.hasNewerChange(
+                                    stamp, filter -> creation.acls().stream().anyMatch(filter::matchesAcl));
+                        case DeleteAclsRequest deletion ->
+                            aclCreations.hasNewerChange(
+                                    stamp,
+                                    acl -> deletion.filters().stream().anyMatch(filter -> filter.matchesAcl(acl)));
+                        default -> true;
+                    };
         }
 
         void recordChanges(long version) {
+            if (request instanceof CreateAclsRequest creation) {
+                aclCreations.recordChanges(creation.acls(), stamp);
+            } else if (request instanceof DeleteAclsRequest deletion) {
+                aclDeletions.recordChanges(deletion.filters(), stamp);
+            }
             for (String key : changedKeys) {
                 versions[getSlot(key)] = version;
                 startTimes.recordTime(key, stamp.latestStartMs());
