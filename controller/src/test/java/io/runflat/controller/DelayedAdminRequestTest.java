@@ -14,8 +14,15 @@ import io.runflat.controller.protocol.AlterReassignmentsRequest;
 import io.runflat.controller.protocol.AlterTopicConfigsRequest;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
+import io.runflat.controller.protocol.CreateAclsRequest;
+import io.runflat.controller.protocol.DeleteAclsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
+import io.runflat.metadata.security.Acl;
+import io.runflat.metadata.security.AclFilter;
+import io.runflat.metadata.security.AclOperation;
+import io.runflat.metadata.security.ResourcePattern;
+import io.runflat.metadata.security.ResourceType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -363,6 +370,64 @@ class DelayedAdminRequestTest {
                 forwardRequest(TestCluster.createTopicRequest("events", 2, 3, 4), origin));
 
         assertThat(response.results().getFirst().outcome().error()).isEqualTo(ControllerError.TOPIC_ALREADY_EXISTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"User:bob, NONE", "User:alice, NOT_CONTROLLER", ", NOT_CONTROLLER"})
+    void newerAclDeletionFailsOnlyACreationThatItsFilterMatches(String principal, ControllerError expectedError) {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(1_500);
+        cluster.scheduler.runUntilComplete(forwardThroughBroker(2, createAclDeletion(principal)));
+
+        assertThat(getError(forwardRequest(createAclCreation(), origin))).isEqualTo(expectedError);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"User:bob, NONE", "User:alice, NOT_CONTROLLER", ", NOT_CONTROLLER"})
+    void newerAclCreationFailsOnlyADeletionWhoseFilterMatchesIt(String principal, ControllerError expectedError) {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(1_500);
+        assertSucceeds(forwardThroughBroker(2, createAclCreation()));
+
+        var response = cluster.scheduler.runUntilComplete(forwardRequest(createAclDeletion(principal), origin));
+
+        assertThat(response.results().getFirst().outcome().error()).isEqualTo(expectedError);
+    }
+
+    @Test
+    void refusesAclCreationAfterTheEvictionOfANewerFilter() {
+        RequestOrigin origin = createOrigin();
+        cluster.scheduler.runForMs(1_500);
+        cluster.scheduler.runUntilComplete(forwardThroughBroker(2, createAclDeletion("User:alice")));
+        for (int index = 0; index < 40; index++) {
+            cluster.scheduler.runUntilComplete(forwardThroughBroker(2, createAclDeletion("x".repeat(30_000))));
+        }
+
+        assertRefused(forwardRequest(createAclCreation(), origin));
+    }
+
+    private static CreateAclsRequest createAclCreation() {
+        var pattern = new ResourcePattern(ResourceType.TOPIC, "topic", false);
+        return new CreateAclsRequest(List.of(new Acl(pattern, "User:alice", Acl.WILDCARD, AclOperation.READ, true)));
+    }
+
+    private static DeleteAclsRequest createAclDeletion(String principal) {
+        return new DeleteAclsRequest(
+                List.of(new AclFilter(null, null, AclFilter.PatternType.ANY, principal, null, null, null)));
+    }
+
+    @Test
+    void timeoutExcludesTheWaitForAClose() {
+        Supplier<RequestOrigin> origin = startSilence();
+        setRetention(2_000);
+        var response = new CompletableFuture<Outcome.Response>();
+
+        broker.lifecycle
+                .getChannel()
+                .forward(createAlteration(1_000), origin.get(), 300, callbackLoop, response::complete);
+
+        assertSucceeds(response);
+        assertThat(getRetentionMs()).isEqualTo(1_000);
     }
 
     private RequestOrigin waitInPausedBroker() {

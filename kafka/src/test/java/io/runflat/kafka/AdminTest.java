@@ -88,6 +88,29 @@ class AdminTest {
         assertThat(broker.adminRequests).hasSize(1);
     }
 
+    /** The controller does not answer, and the API has no timeout field. */
+    @Test
+    void defaultTimeoutStartsAtTheDispatchAndEndsWithinAMinuteOfTheRead() {
+        var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName("events");
+        resource.configs()
+                .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
+                        .setName("retention.ms")
+                        .setValue("2000"));
+        var request = new IncrementalAlterConfigsRequestData();
+        request.resources().add(resource);
+        for (int index = 0; index < 4; index++) {
+            client.sendRequest(request, 1);
+        }
+
+        for (int index = 0; index < 4; index++) {
+            client.receiveResponse(IncrementalAlterConfigsResponseData.class);
+        }
+
+        assertThat(broker.adminRequests).hasSize(3);
+    }
+
     /** The second request is dispatched after the read of the third. */
     @Test
     void onlyRequestsThatAreReadFirstAfterAPauseMayHaveArrivedAtItsStart() {

@@ -110,15 +110,15 @@ public final class ControllerClient implements ControllerChannel {
             EventLoop callbackLoop,
             Consumer<R> callback) {
         loop.execute(() -> {
-            Call<R> call =
-                    new Call<>(request, origin, response -> callbackLoop.execute(() -> callback.accept(response)));
+            Call<R> call = new Call<>(
+                    request, origin, timeoutMs, response -> callbackLoop.execute(() -> callback.accept(response)));
             if (closed || calls.size() >= MAX_PENDING_CALLS) {
                 call.failCall(closed ? ControllerError.TIMED_OUT : ControllerError.THROTTLING_QUOTA_EXCEEDED);
                 return;
             }
             calls.put(call.correlationId, call);
             call.isLong = timeoutMs > MAX_SHORT_TIMEOUT_MS;
-            call.timeout = loop.scheduleMs(timeoutMs, () -> call.failCall(ControllerError.TIMED_OUT));
+            call.scheduleTimeout(0);
             sendCall(call);
         });
     }
@@ -198,9 +198,15 @@ public final class ControllerClient implements ControllerChannel {
 
     /** Returns the latest metadata version at which the request's client is known to have waited for the response. */
     private long getSenderVersion(@Nullable RequestOrigin origin) {
-        return origin != null && loop.getClock().getMonotonicNanos() - origin.getCloseDeadlineNanos() < 0
+        return origin != null && getCloseDelayNanos(origin) > 0
                 ? origin.silenceStartVersion()
                 : member.getKnownVersion();
+    }
+
+    private long getCloseDelayNanos(@Nullable RequestOrigin origin) {
+        return origin == null
+                ? 0
+                : origin.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
     }
 
     private ClientMessage.@Nullable RequestAge computeAge(@Nullable RequestOrigin origin) {
@@ -229,6 +235,11 @@ public final class ControllerClient implements ControllerChannel {
     private void handleFailure(Call<?> call, ControllerError error) {
         if (error == ControllerError.NOT_CONTROLLER) {
             call.inFlight = false;
+            // The broker's own wait for a close must not use up a short timeout.
+            long closeDelayNanos = getCloseDelayNanos(call.origin);
+            if (closeDelayNanos > 0) {
+                call.scheduleTimeout(TimeUnit.NANOSECONDS.toMillis(closeDelayNanos));
+            }
         } else {
             call.failCall(error == ControllerError.SUPERSEDED ? ControllerError.NOT_CONTROLLER : error);
         }
@@ -304,15 +315,24 @@ public final class ControllerClient implements ControllerChannel {
         private final long correlationId = nextCorrelationId++;
         private final ControllerRequest<R> request;
         private final @Nullable RequestOrigin origin;
+        private final long timeoutMs;
         private final Consumer<R> callback;
         private @Nullable ScheduledTask timeout;
         private boolean inFlight;
         private boolean isLong;
 
-        Call(ControllerRequest<R> request, @Nullable RequestOrigin origin, Consumer<R> callback) {
+        Call(ControllerRequest<R> request, @Nullable RequestOrigin origin, long timeoutMs, Consumer<R> callback) {
             this.request = request;
             this.origin = origin;
+            this.timeoutMs = timeoutMs;
             this.callback = callback;
+        }
+
+        void scheduleTimeout(long startDelayMs) {
+            if (timeout != null) {
+                timeout.cancel();
+            }
+            timeout = loop.scheduleMs(startDelayMs + timeoutMs, () -> failCall(ControllerError.TIMED_OUT));
         }
 
         void decodeResponse(byte[] body) {

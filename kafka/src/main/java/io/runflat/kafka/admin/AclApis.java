@@ -8,7 +8,6 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.kafka.security.SecurityConfig;
 import io.runflat.metadata.security.Acl;
 import io.runflat.metadata.security.AclFilter;
@@ -108,7 +107,7 @@ public final class AclApis implements ApiFamily {
 
     private void createAcls(CreateAclsRequestData request, RequestContext context) {
         CreateAclsResponseData response = new CreateAclsResponseData();
-        var batch = new ControllerBatch<Acl, Outcome>(controller, context, RequestTimeouts.DEFAULT_MS);
+        var batch = new ControllerBatch<Acl, Outcome>(controller, context);
         for (var creation : request.creations()) {
             var result = new CreateAclsResponseData.AclCreationResult();
             response.results().add(result);
@@ -123,8 +122,7 @@ public final class AclApis implements ApiFamily {
 
     private void deleteAcls(DeleteAclsRequestData request, RequestContext context) {
         DeleteAclsResponseData response = new DeleteAclsResponseData();
-        var batch = new ControllerBatch<AclFilter, DeleteAclsRequest.Result>(
-                controller, context, RequestTimeouts.DEFAULT_MS);
+        var batch = new ControllerBatch<AclFilter, DeleteAclsRequest.Result>(controller, context);
         for (DeleteAclsFilter filter : request.filters()) {
             var result = new DeleteAclsResponseData.DeleteAclsFilterResult();
             response.filterResults().add(result);

@@ -10,7 +10,6 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.metadata.TopicSetting;
@@ -110,10 +109,8 @@ public final class AlterConfigsApis implements ApiFamily {
             boolean validateOnly,
             ApiMessage response,
             RequestContext context) {
-        var batch = new ControllerBatch<AlterTopicConfigsRequest.Topic, Outcome>(
-                controller, context, RequestTimeouts.DEFAULT_MS);
-        var brokerBatch = new ControllerBatch<AlterBrokerConfigsRequest.Broker, Outcome>(
-                controller, context, RequestTimeouts.DEFAULT_MS);
+        var batch = new ControllerBatch<AlterTopicConfigsRequest.Topic, Outcome>(controller, context);
+        var brokerBatch = new ControllerBatch<AlterBrokerConfigsRequest.Broker, Outcome>(controller, context);
         for (Alteration alteration : alterations) {
             ErrorSink errors = alteration.errors();
             ConfigResource.Type type = ConfigResource.Type.forId(alteration.resourceType());

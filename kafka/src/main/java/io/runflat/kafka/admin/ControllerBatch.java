@@ -33,13 +33,19 @@ final class ControllerBatch<E, R> {
     private final long deadlineMs;
     private final ArrayDeque<Element<E, R>> elements = new ArrayDeque<>();
 
+    /** For an API without a timeout field. */
+    ControllerBatch(ControllerChannel controller, RequestContext context) {
+        this(controller, context, /* requestedTimeoutMs= */ 0);
+    }
+
     ControllerBatch(ControllerChannel controller, RequestContext context, int requestedTimeoutMs) {
         this.controller = controller;
         this.context = context;
-        // The wait behind the connection's earlier requests counts, since librdkafka stays connected after its timeout.
         this.origin = context.getOrigin();
-        this.deadlineMs =
-                Math.floorDiv(origin.readTimeNanos(), 1_000_000) + RequestTimeouts.limitTimeout(requestedTimeoutMs);
+        this.deadlineMs = RequestTimeouts.computeDeadlineMs(
+                requestedTimeoutMs,
+                Math.floorDiv(origin.readTimeNanos(), 1_000_000),
+                context.getLoop().getClock().getMonotonicMs());
     }
 
     void addElement(E element, Consumer<R> resultSink) {

@@ -7,7 +7,6 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.QuotaKey;
@@ -118,8 +117,7 @@ public final class QuotaApis implements ApiFamily {
 
     private void alterQuotas(AlterClientQuotasRequestData request, RequestContext context) {
         AlterClientQuotasResponseData response = new AlterClientQuotasResponseData();
-        var batch = new ControllerBatch<List<MetadataRecord.Quota>, Outcome>(
-                controller, context, RequestTimeouts.DEFAULT_MS);
+        var batch = new ControllerBatch<List<MetadataRecord.Quota>, Outcome>(controller, context);
         for (var entry : request.entries()) {
             var result = new AlterClientQuotasResponseData.EntryData()
                     .setEntity(entry.entity().stream()

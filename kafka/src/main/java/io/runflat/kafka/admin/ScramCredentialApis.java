@@ -7,7 +7,6 @@ import io.runflat.kafka.api.AccessRule;
 import io.runflat.kafka.api.ApiFamily;
 import io.runflat.kafka.api.ApiRegistry;
 import io.runflat.kafka.api.RequestContext;
-import io.runflat.kafka.protocol.RequestTimeouts;
 import io.runflat.kafka.security.ScramKeys;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.security.AclOperation;
@@ -107,8 +106,7 @@ public final class ScramCredentialApis implements ApiFamily {
                         .computeIfAbsent(upsertion.name(), _ -> new ArrayList<>())
                         .add(() -> parseUpsertion(upsertion)));
         var response = new AlterUserScramCredentialsResponseData();
-        var batch = new ControllerBatch<List<MetadataRecord.Credential>, Outcome>(
-                controller, context, RequestTimeouts.DEFAULT_MS);
+        var batch = new ControllerBatch<List<MetadataRecord.Credential>, Outcome>(controller, context);
         parsersByUser.forEach((user, parsers) -> {
             var result = new AlterUserScramCredentialsResponseData.AlterUserScramCredentialsResult().setUser(user);
             response.results().add(result);

@@ -13,4 +13,14 @@ public final class RequestTimeouts {
     public static int limitTimeout(int requestedMs) {
         return requestedMs <= 0 ? DEFAULT_MS : Math.min(requestedMs, MAX_MS);
     }
+
+    /**
+     * Returns the monotonic time at which an admin request times out. A positive {@code requestedMs} includes the wait behind the
+     * connection's earlier requests, since librdkafka stays connected after its timeout. {@link #DEFAULT_MS} is not the client's
+     * timeout, so it starts at {@code dispatchTimeMs}.
+     */
+    public static long computeDeadlineMs(int requestedMs, long readTimeMs, long dispatchTimeMs) {
+        long startMs = requestedMs <= 0 ? dispatchTimeMs : readTimeMs;
+        return Math.min(startMs + limitTimeout(requestedMs), readTimeMs + MAX_MS);
+    }
 }
