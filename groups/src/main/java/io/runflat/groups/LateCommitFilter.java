@@ -89,9 +89,9 @@ final class LateCommitFilter {
             RequestOrigin request = write.origin().request();
             boolean connected = request.isConnected().getAsBoolean();
             // A client that has closed may have received none of the responses that shortened the silence.
-            long earliestSendMs = connected
-                    ? getSilenceStartMs(request)
-                    : Math.max(connection.getSilenceStartMs(), toClusterTimeMs(request.acceptTimeNanos()));
+            long earliestSendMs = Math.max(
+                    connected ? getSilenceStartMs(request) : connection.getSilenceStartMs(),
+                    toClusterTimeMs(write.origin().minSendTimeNanos()));
             boolean conflicting = hasConflict(write, earliestSendMs);
             long delayNanos = request.getCloseDeadlineNanos() - loop.getClock().getMonotonicNanos();
             // A consumer may exit without waiting for its last commit. An admin client waits for its deletion.

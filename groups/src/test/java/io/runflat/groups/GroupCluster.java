@@ -234,7 +234,8 @@ public final class GroupCluster {
 
     /** All commits come from one connection that stays open. */
     CommitOrigin createOrigin() {
-        return new CommitOrigin(createRequestOrigin(log.getInfo().leader()), commitPeriod);
+        RequestOrigin request = createRequestOrigin(log.getInfo().leader());
+        return new CommitOrigin(request, commitPeriod, request.acceptTimeNanos());
     }
 
     /** Each broker's monotonic clock has its own origin. */

@@ -4,15 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.runflat.groups.GroupCluster;
-import io.runflat.kafka.config.KafkaServerConfig;
-import io.runflat.kafka.group.GroupApis;
 import io.runflat.kafka.network.ClientMemory;
 import io.runflat.kafka.network.ClientMemory.Pool;
-import io.runflat.kafka.security.SecurityConfig;
-import io.runflat.metadata.TopicDefaults;
 import java.lang.ref.WeakReference;
 import java.util.List;
-import java.util.TreeMap;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
@@ -23,40 +18,12 @@ import org.junit.jupiter.api.Test;
 
 /** JoinGroup and SyncGroup requests that wait for another member. */
 class HeldGroupRequestTest {
-    private static final int MEMORY_BYTES = 1 << 20;
-
-    private final GroupCluster cluster = new GroupCluster(1);
-
-    /** Only serves as the controller. */
     @AutoClose
-    private final TestBroker controller = new TestBroker();
+    private final GroupServer server = new GroupServer();
 
-    private final ClientMemory memory = new ClientMemory(pool -> pool == Pool.OTHER_HEAP ? 64 << 20 : MEMORY_BYTES);
-
-    @AutoClose
-    private final KafkaServer server = new KafkaServer(
-            new KafkaServerConfig(
-                    0,
-                    "cluster",
-                    false,
-                    TopicDefaults.STANDARD,
-                    20 << 20,
-                    600_000,
-                    MEMORY_BYTES,
-                    MEMORY_BYTES,
-                    new TreeMap<>(),
-                    SecurityConfig.DISABLED),
-            cluster.getShards(0),
-            controller,
-            List.of(),
-            List.of(new GroupApis(cluster.getBroker(0), cluster.getShards(0))),
-            new KafkaEnvironment(
-                    1 << 30,
-                    cluster.getScheduler().createProcess("workers")::createLoop,
-                    cluster.getScheduler().createRandom()),
-            memory);
-
-    private final TestClient leader = connectClient();
+    private final GroupCluster cluster = server.cluster;
+    private final ClientMemory memory = server.memory;
+    private final TestClient leader = server.connectClient();
 
     @BeforeEach
     void joinLeader() {
@@ -68,7 +35,7 @@ class HeldGroupRequestTest {
 
     @Test
     void heldJoinIsChargedOnlyToItsGroup() {
-        TestClient follower = connectClient();
+        TestClient follower = server.connectClient();
         follower.sendRequest(createJoin("follower", 1_000_000), 6);
 
         assertThat(follower.hasResponseWithin(1_000)).isFalse();
@@ -79,10 +46,10 @@ class HeldGroupRequestTest {
 
     @Test
     void heldSyncRetainsNoAssignment() {
-        TestClient follower = connectClient();
+        TestClient follower = server.connectClient();
         follower.sendRequest(createJoin("follower", 1), 6);
         // The group's leader does not join again, and the other member waits for the rebalance timeout.
-        TestClient second = connectClient();
+        TestClient second = server.connectClient();
         second.sendRequest(createJoin("second", 1), 6);
         follower.receiveResponse(JoinGroupResponseData.class);
         JoinGroupResponseData join = second.receiveResponse(JoinGroupResponseData.class);
@@ -118,9 +85,9 @@ class HeldGroupRequestTest {
 
     @Test
     void requestBehindAHeldJoinDoesNotKeepThePoolExhausted() {
-        TestClient follower = connectClient();
+        TestClient follower = server.connectClient();
         follower.sendRequest(createJoin("follower", 1), 6);
-        follower.sendRequest(createJoin("follower", MEMORY_BYTES), 6);
+        follower.sendRequest(createJoin("follower", GroupServer.MEMORY_BYTES), 6);
 
         assertThat(follower.isClosedWithin(19_000)).isFalse();
         assertThat(follower.isClosedWithin(12_000)).isTrue();
@@ -128,17 +95,11 @@ class HeldGroupRequestTest {
     }
 
     private WeakReference<EmbeddedChannel> joinAndClose() {
-        TestClient follower = connectClient();
+        TestClient follower = server.connectClient();
         follower.sendRequest(createJoin("follower", 1), 6);
         assertThat(follower.hasResponseWithin(1_000)).isFalse();
         follower.channel.finishAndReleaseAll();
         return new WeakReference<>(follower.channel);
-    }
-
-    private TestClient connectClient() {
-        EmbeddedChannel channel = new EmbeddedChannel();
-        server.acceptChannel(channel, "CLIENT", 0);
-        return new TestClient(channel, cluster.getScheduler());
     }
 
     private static JoinGroupRequestData createJoin(String instanceId, int metadataBytes) {

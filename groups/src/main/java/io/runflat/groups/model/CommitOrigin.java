@@ -6,5 +6,6 @@ import io.runflat.controller.client.RequestOrigin;
  * Where and when an offset commit or a deletion was read.
  *
  * @param period shared by all commits and deletions of the connection, so it also identifies the connection
+ * @param minSendTimeNanos the monotonic time of the accept, or of a later response that the client has certainly received
  */
-public record CommitOrigin(RequestOrigin request, CommitPeriod period) {}
+public record CommitOrigin(RequestOrigin request, CommitPeriod period, long minSendTimeNanos) {}

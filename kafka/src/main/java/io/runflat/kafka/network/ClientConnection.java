@@ -15,6 +15,7 @@ import io.runflat.replication.ClientActivity;
 import io.runflat.replication.Shard;
 import io.runflat.transport.netty.SocketStatistics;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -216,9 +217,19 @@ public final class ClientConnection {
         return acceptTimeNanos;
     }
 
-    void recordResponse() {
+    void recordRequest(ApiKeys apiKey) {
+        silence.recordRequest(apiKey);
+    }
+
+    long getMinSendTimeNanos() {
+        return silence.getMinSendTimeNanos();
+    }
+
+    void recordResponse(ApiKeys apiKey) {
         silence.recordResponse(
-                shard.getLoop().getClock().getMonotonicNanos(), shard.getImage().version());
+                apiKey,
+                shard.getLoop().getClock().getMonotonicNanos(),
+                shard.getImage().version());
     }
 
     long getSilenceNanos() {

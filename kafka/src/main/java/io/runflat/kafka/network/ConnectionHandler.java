@@ -212,12 +212,13 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     /**
      * Reading continues while a request waits for its quota, so that a close would be seen. A former leader otherwise does not
      * forward the waiting batches; see {@link io.runflat.replication.ClientActivity}. With acks=0 nothing is forwarded.
+     * A commit that the coordinator holds depends on the close too.
      */
     private boolean canReadAhead() {
-        return dispatcher.getPendingBytes() > 0
+        boolean waitsForQuota = dispatcher.getPendingBytes() > 0
                 && session.getRemainingMuteNanos() > 0
-                && !connection.hasProducedWithoutAcks()
-                && !isInputLimitReached();
+                && !connection.hasProducedWithoutAcks();
+        return (waitsForQuota || dispatcher.isWaitingForCommit()) && !isInputLimitReached();
     }
 
     private boolean isInputLimitReached() {

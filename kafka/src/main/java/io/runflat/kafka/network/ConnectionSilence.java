@@ -1,6 +1,7 @@
 package io.runflat.kafka.network;
 
 import io.runflat.controller.client.RequestOrigin;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * The period in which the client can have sent the bytes of a connection's last read. It starts at the previous response, unless
@@ -13,6 +14,8 @@ public final class ConnectionSilence {
     private long lastReadNanos;
     private long startNanos;
     private long startVersion;
+    private long joinResponseNanos;
+    private long minSendTimeNanos;
 
     /** The close deadline of the first read of this silence. Reads before it do not start a new silence. */
     private long closeDeadlineNanos;
@@ -22,6 +25,8 @@ public final class ConnectionSilence {
         lastResponseNanos = acceptNanos;
         lastResponseVersion = version;
         closeDeadlineNanos = acceptNanos;
+        joinResponseNanos = acceptNanos;
+        minSendTimeNanos = acceptNanos;
     }
 
     public void recordRead(long nowNanos) {
@@ -33,9 +38,24 @@ public final class ConnectionSilence {
         }
     }
 
-    public void recordResponse(long nowNanos, long version) {
+    /** A SyncGroup needs the generation from the JoinGroup response, so it proves that the client has received that. */
+    public void recordRequest(ApiKeys apiKey) {
+        if (apiKey == ApiKeys.SYNC_GROUP) {
+            minSendTimeNanos = joinResponseNanos;
+        }
+    }
+
+    public void recordResponse(ApiKeys apiKey, long nowNanos, long version) {
         lastResponseNanos = nowNanos;
         lastResponseVersion = version;
+        if (apiKey == ApiKeys.JOIN_GROUP) {
+            joinResponseNanos = nowNanos;
+        }
+    }
+
+    /** Returns a monotonic time before which the client certainly did not send the last request, whatever the network's delay. */
+    public long getMinSendTimeNanos() {
+        return minSendTimeNanos;
     }
 
     /** Returns the time from the start of the silence to the last read. */

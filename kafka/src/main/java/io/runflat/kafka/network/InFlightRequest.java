@@ -35,6 +35,7 @@ public final class InFlightRequest implements RequestContext {
     private final ArrivalInterval arrival;
     private final long silenceNanos;
     private final long silenceStartVersion;
+    private final long minSendTimeNanos;
 
     /** The thread that is running a step of {@link #runOnWorker}. */
     private volatile @Nullable Thread workerThread;
@@ -57,6 +58,7 @@ public final class InFlightRequest implements RequestContext {
         this.arrival = connection.getArrivals().getArrival(readTimeNanos);
         this.silenceNanos = connection.getSilenceNanos();
         this.silenceStartVersion = connection.getSilenceStartVersion();
+        this.minSendTimeNanos = connection.getMinSendTimeNanos();
     }
 
     public ClientConnection getConnection() {
@@ -130,7 +132,7 @@ public final class InFlightRequest implements RequestContext {
 
     @Override
     public CommitOrigin getCommitOrigin() {
-        return new CommitOrigin(getOrigin(), connection.getCommitPeriod());
+        return new CommitOrigin(getOrigin(), connection.getCommitPeriod(), minSendTimeNanos);
     }
 
     @Override

@@ -44,6 +44,11 @@ enum RequestClass {
         };
     }
 
+    /** Returns whether the API would invalidate or miss an earlier OffsetCommit that the coordinator still holds. */
+    static boolean mustFollowCommits(short apiKey) {
+        return apiKey == ApiKeys.JOIN_GROUP.id || apiKey == ApiKeys.LEAVE_GROUP.id || apiKey == ApiKeys.OFFSET_FETCH.id;
+    }
+
     /** A connection has one incomplete request of these classes, so it sees the size of each response before the next. */
     boolean isExclusive() {
         return this == QUERY || this == ADMIN;

@@ -75,6 +75,15 @@ final class RequestDispatcher {
         }
     }
 
+    /** After a close nothing waits, because the coordinator then drops a held commit. */
+    boolean isWaitingForCommit() {
+        return pendingFrame != null
+                && !connection.isDraining()
+                && !connection.getSession().expectsRawToken()
+                && RequestClass.mustFollowCommits(RequestDecoder.getApiKey(pendingFrame))
+                && responses.hasIncompleteCommit();
+    }
+
     /** The size of the frame that waits, or 0. */
     int getPendingBytes() {
         return pendingFrame == null ? 0 : pendingFrame.readableBytes();
@@ -83,7 +92,7 @@ final class RequestDispatcher {
     /** Dispatches the pending frame if there is one and it need not wait. Returns {@link #isIdle}. */
     boolean dispatchPendingFrame() {
         ByteBuf frame = pendingFrame;
-        if (frame == null || suspended) {
+        if (frame == null || suspended || isWaitingForCommit()) {
             return isIdle();
         }
         RequestClass requestClass = connection.getSession().expectsRawToken()

@@ -100,6 +100,11 @@ final class ResponseQueue {
         return responses.size();
     }
 
+    boolean hasIncompleteCommit() {
+        return responses.stream()
+                .anyMatch(response -> response.getApiKey() == ApiKeys.OFFSET_COMMIT && response.getOutcome() == null);
+    }
+
     boolean isEmpty() {
         return responses.isEmpty();
     }
@@ -129,6 +134,7 @@ final class ResponseQueue {
 
     void addResponse(QueuedResponse response) {
         responses.add(response);
+        connection.recordRequest(response.getApiKey());
         requestBytes += response.getRequestSizeBytes();
         if (response.getRequestClass().isExclusive()) {
             exclusiveResponse = response;
@@ -190,7 +196,8 @@ final class ResponseQueue {
                 discardResponse(response);
                 continue;
             }
-            writeSegments(outcome, response.getRequestClass().getResponsePool());
+            writeSegments(
+                    response.getApiKey(), outcome, response.getRequestClass().getResponsePool());
             wroteLargeResponse |= outcome.sizeBytes() > MAX_SMALL_RESPONSE_BYTES;
             if (outcome.closeReason() != null) {
                 writer.flushAll();
@@ -213,7 +220,7 @@ final class ResponseQueue {
         }
     }
 
-    private void writeSegments(QueuedResponse.Outcome outcome, Pool pool) {
+    private void writeSegments(ApiKeys apiKey, QueuedResponse.Outcome outcome, Pool pool) {
         List<ByteBuf> segments = outcome.segments();
         if (segments.isEmpty()) {
             return;
@@ -222,7 +229,7 @@ final class ResponseQueue {
             lastProgressMs = loop.getClock().getMonotonicMs();
         }
         addUnreadResponses(pool, 1);
-        connection.recordResponse();
+        connection.recordResponse(apiKey);
         for (int i = 0; i < segments.size() - 1; i++) {
             writer.writeSegment(segments.get(i), null);
         }

@@ -59,10 +59,11 @@ final class WireClient {
         }
         ApiMessage received = transcodeMessage(request, api.key().messageType.newRequest(), (short) version);
         silence.recordRead(getMonotonicNanos());
+        silence.recordRequest(api.key());
         ApiMessage response = cluster.awaitResult(GroupCluster.<ApiMessage>startCall(
                 callback -> api.handler().accept(received, new Context((short) version, callback))));
         if (getMonotonicNanos() < closeTimeNanos) {
-            silence.recordResponse(getMonotonicNanos(), 0);
+            silence.recordResponse(api.key(), getMonotonicNanos(), 0);
         }
         return responseType.cast(
                 transcodeMessage(response, api.key().messageType.newResponse(), (short) version));
@@ -130,7 +131,7 @@ final class WireClient {
 
         @Override
         public CommitOrigin getCommitOrigin() {
-            return new CommitOrigin(getOrigin(), commitPeriod);
+            return new CommitOrigin(getOrigin(), commitPeriod, silence.getMinSendTimeNanos());
         }
 
         @Override
