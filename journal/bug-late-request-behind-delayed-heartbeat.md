@@ -18,6 +18,6 @@ A second tester (a model) measured that DeleteTopics just after CreateTopics on 
 
 **A longer gap.** That tester also showed that a commit 700 ms behind the heartbeat still looked new, although the close arrived with it. A client that has closed may have received no response at all,
 so its commit now conflicts with every foreign write since the silence before its connection's latest commits, or since the accept (`dropsLateCommitLongAfterADelayedHeartbeat`).
-That drops the unacknowledged first commit of a consumer that takes over a partition and exits without waiting.
+That [dropped the first commit](bug-commit-after-takeover-is-dropped.md) of a consumer that takes over a partition and exits without waiting.
 
 **Left.** After such a gap, the wait for a close that has not arrived yet still relies on the shorter silence. That is a case of [the late close](bug-retransmitted-admin-request.md).
