@@ -37,7 +37,7 @@ class StoredFormatIT {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"version-1.zip", "version-2.zip"})
+    @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip"})
     void opensReleasedDataDirectories(String archiveName) throws Exception {
         try (LocalCluster cluster = LocalCluster.openCluster(StoredFormatFixture.createOptions(directory))) {
             StoredFormatFixture.extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName), cluster);
