@@ -8,7 +8,7 @@ The other [known issues](../README.md#known-issues) have entries of their own.
 | An isolated ISR keeps revoked ACLs and credentials, and a topic whose deletion timed out | `ControllerOutageTest` | It cannot tell its isolation from an outage of the controllers. Requiring a lease would stop all writes in that outage |
 | A deleted topic's name stays reserved | `TopicRecreationTest` | The reservation keeps that ISR from serving beside a successor |
 | No write commits with no controller and one ISR member down | `ControllerOutageTest` | Only a controller can remove a member |
-| A position in a deleted topic is committed to its successor by a client that is not a member, or without a usable leader epoch | `OffsetApisTest` | The request [equals a valid one](bug-position-in-deleted-topic.md) |
+| A position in a deleted topic is committed to its successor | `OffsetApisTest` | The request [equals a valid one](bug-position-in-deleted-topic.md) |
 | A lost range leaves all groups of an offsets partition without a coordinator | `SnapshotTest` | The coordinator cannot know which groups the range contained. A group that looks new may have had members or offsets in it, so any answer could be wrong |
 | No offset is fetched while writes are refused, if a new leader has entries above its high watermark | `FailoverTest` | It [cannot tell whether they were acknowledged](bug-offset-fetch-waits-for-marker.md) |
 | A fetch of expired offsets waits while nothing commits | `LogStartTest` | An election could undo a reported deletion |

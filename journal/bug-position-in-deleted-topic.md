@@ -1,24 +1,22 @@
-# A position in a deleted topic was committed to its successor
+# A position in a deleted topic is committed to its successor (open)
 
 **Found by** a model.
 
 **How it showed.** A consumer read 42 records, the topic was recreated and got 100 records, and the consumer committed. With Java 4.4 and confluent-kafka 2.14.0, the new topic then had
 offset 42, at which a consumer without leader epochs would resume.
 
-**Cause.** The client tracks its position by topic name, and the broker ignored the commit's leader epoch.
+**Cause.** The client tracks its position by topic name, and the broker ignores the commit's leader epoch.
 
-**Fix.** From cluster version 3, a topic's metadata has its first leader epoch, which is above those of all deleted topics. A member's commit with a lower epoch succeeds and stores
-nothing, as if it had preceded the deletion. Both clients then left no offset, read all 100 records and committed 100.
+**Failed attempt.** A topic stored its first leader epoch, and a Java or librdkafka member's commit with a lower epoch succeeded and stored nothing. That cured the case above.
+A tester (a model) then showed that default Java consumers skipped records, which is worse, so it was reverted:
+
+- A member that detects the truncation seeks to the new log start with its old epoch, and that valid commit was dropped.
+- Without a stored offset, the next member resets to the end. With the old epoch stored, it detects the truncation and reads everything.
+- A program that commits a constant epoch stored nothing, even on a topic without a predecessor.
 
 **Rejected.** An error would fail `commitSync` in programs that survive a recreation today. Forcing a rebalance would make a consumer with `auto.offset.reset=latest` skip records.
+No rule on epochs covers a commit without one, a tool that copies offsets with their old epochs, or Sarama, which repeats the epoch that it fetched at its start.
 
-**Tests.** `MembershipApisTest.memberCommitsNoPositionInADeletedTopicToItsSuccessor`, `TopicRecreationTest.successorRecordsAnInitialLeaderEpochAboveThatOfTheDeletedTopic`.
+**Untried.** Store offset 0 with the old epoch, and only for a name that had a predecessor.
 
-**Cost.** One nullable field in the topic record. A member that supplies a constant epoch below the topic's first stores nothing. If the member exits before it reads the new topic, the
-next one applies `auto.offset.reset`.
-
-**Open.** These commits equal valid ones, so `OffsetApisTest.positionInADeletedTopicIsNotCommittedToItsSuccessor` is expected to fail:
-
-- one without a leader epoch;
-- one of a client that is not a member, because a tool that copies or restores offsets sends their old epochs too;
-- one of another library. Sarama repeats the epoch that it fetched at its start, so the rule would discard all its commits after such a copy.
+**Test.** `OffsetApisTest.positionInADeletedTopicIsNotCommittedToItsSuccessor` is expected to fail.

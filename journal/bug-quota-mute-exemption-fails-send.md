@@ -4,7 +4,7 @@
 
 **How it showed.** Under a quota of 100 KB/s, 16 synchronous sends of 300 KB passed at once. The 17th timed out in a mute of 45 s.
 
-**Cause.** The [exemption](bug-quota-reorders-forwarded-batches.md) assumed that every request during a mute was sent before the client knew of it.
+**Cause.** The [exemption](bug-quota-reorders-in-handover.md) assumed that every request during a mute was sent before the client knew of it.
 
 **Fix.** That is certain only until the throttled response is written. A later request is exempt if the mute is below a quarter of the request timeout, or if it is among the first five and the connection has pipelined Produce requests. The longest send of the tester's case now took 9 s. Ending the exemption with the response was rejected, because requests in transit would wait in the socket again.
 

@@ -9,7 +9,6 @@ import io.runflat.controller.protocol.CreateTopicsRequest;
 import io.runflat.controller.protocol.DeleteTopicsRequest;
 import io.runflat.controller.protocol.Outcome;
 import io.runflat.controller.protocol.UnregisterBrokerRequest;
-import io.runflat.metadata.TopicInfo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -33,18 +32,6 @@ class TopicRecreationTest {
         long startTimeMs = cluster.scheduler.getNowMs();
         assertThat(createSuccessor().isSuccess()).isTrue();
         assertThat(cluster.scheduler.getNowMs() - startTimeMs).isGreaterThan(1_000);
-    }
-
-    @Test
-    void successorRecordsAnInitialLeaderEpochAboveThatOfTheDeletedTopic() {
-        TopicInfo deleted = cluster.getImage().topics().get(deletion.topicIds().getFirst());
-        assertThat(cluster.send(deletion).outcomes()).containsExactly(Outcome.SUCCESS);
-        assertThat(createSuccessor().isSuccess()).isTrue();
-
-        TopicInfo successor = cluster.getImage().topicsByName().get(deleted.name());
-        assertThat(successor.initialLeaderEpoch())
-                .isGreaterThan(deleted.partitions().getFirst().leaderEpoch())
-                .isEqualTo(successor.partitions().getFirst().leaderEpoch());
     }
 
     @Test

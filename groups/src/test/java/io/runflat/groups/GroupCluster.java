@@ -74,7 +74,6 @@ public final class GroupCluster {
     Map<String, String> defaultBrokerSettings = Map.of();
 
     private final SortedMap<String, TopicId> topicIds = new TreeMap<>(Map.of("orders", ORDERS, "audit", AUDIT));
-    private final Map<String, Integer> initialLeaderEpochs = new TreeMap<>();
     private final List<GroupCoordinators> brokers = new ArrayList<>();
     private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
     private final Set<Integer> fencedIds = new HashSet<>();
@@ -175,9 +174,8 @@ public final class GroupCluster {
         network.blockLink(getEndpoint(sourceId), getEndpoint(destinationId));
     }
 
-    /** Gives the topic a new ID, and the current leader epoch as its first. */
+    /** Gives the topic a new ID. */
     public void recreateTopic(String name) {
-        initialLeaderEpochs.put(name, log.getInfo().leaderEpoch());
         topicIds.put(name, TopicId.generate(scheduler.createRandom()));
     }
 
@@ -313,13 +311,7 @@ public final class GroupCluster {
     private ClusterImage createImage() {
         SortedMap<String, TopicInfo> topicsByName = new TreeMap<>();
         topicIds.forEach((name, id) -> topicsByName.put(
-                name,
-                new TopicInfo(
-                        id,
-                        name,
-                        TopicConfig.DEFAULT,
-                        Collections.nCopies(2, log.getInfo()),
-                        initialLeaderEpochs.getOrDefault(name, 0))));
+                name, new TopicInfo(id, name, TopicConfig.DEFAULT, Collections.nCopies(2, log.getInfo()))));
         if (offsetsTopicExists) {
             topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, log.getTopic());
         }

@@ -39,17 +39,9 @@ public sealed interface MetadataRecord {
         }
     }
 
-    /**
-     * Adds a topic without partitions, or replaces its configuration.
-     *
-     * @param initialLeaderEpoch the {@link InitialLeaderEpoch} at its creation; null if that was below cluster version 3
-     */
+    /** Adds a topic without partitions, or replaces its configuration. */
     @WireTag(3)
-    record Topic(
-            TopicId id,
-            String name,
-            TopicConfig config,
-            @Nullable Integer initialLeaderEpoch) implements MetadataRecord {}
+    record Topic(TopicId id, String name, TopicConfig config) implements MetadataRecord {}
 
     /** Replaces a partition, or adds the one with the next index. */
     @WireTag(4)

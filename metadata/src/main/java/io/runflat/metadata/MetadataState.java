@@ -72,8 +72,8 @@ public final class MetadataState {
     }
 
     private void putTopic(MetadataRecord.Topic record) {
-        TopicState topic = topics.computeIfAbsent(
-                record.id(), id -> new TopicState(id, record.name(), record.config(), record.initialLeaderEpoch()));
+        TopicState topic =
+                topics.computeIfAbsent(record.id(), id -> new TopicState(id, record.name(), record.config()));
         topic.setConfig(record.config());
         topicsByName.put(topic.getName(), topic);
         topicsChangedSinceImage.add(topic.getId());
@@ -114,7 +114,7 @@ public final class MetadataState {
         records.addAll(security.createRecords());
         records.addAll(tombstones.values());
         for (TopicState topic : topics.values()) {
-            records.add(topic.createRecord(topic.getConfig()));
+            records.add(new MetadataRecord.Topic(topic.getId(), topic.getName(), topic.getConfig()));
         }
         forEachPartition((id, partition) -> records.add(new MetadataRecord.Partition(id, partition)));
         return records;

@@ -4,22 +4,19 @@ import io.runflat.common.TopicId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The current state of a topic. Only its {@link MetadataState} changes it. */
 public final class TopicState {
     private final TopicId id;
     private final String name;
-    private final @Nullable Integer initialLeaderEpoch;
     private final List<PartitionInfo> partitions = new ArrayList<>();
     private TopicConfig config;
     private @Nullable TopicInfo cachedInfo;
 
-    TopicState(TopicId id, String name, TopicConfig config, @Nullable Integer initialLeaderEpoch) {
+    TopicState(TopicId id, String name, TopicConfig config) {
         this.id = id;
         this.name = name;
-        this.initialLeaderEpoch = initialLeaderEpoch;
         this.config = config;
     }
 
@@ -40,11 +37,6 @@ public final class TopicState {
         return Collections.unmodifiableList(partitions);
     }
 
-    /** Returns the record of this topic with {@code newConfig}. */
-    public MetadataRecord.Topic createRecord(TopicConfig newConfig) {
-        return new MetadataRecord.Topic(id, name, newConfig, initialLeaderEpoch);
-    }
-
     void setConfig(TopicConfig config) {
         this.config = config;
         cachedInfo = null;
@@ -61,8 +53,7 @@ public final class TopicState {
 
     TopicInfo getInfo() {
         if (cachedInfo == null) {
-            cachedInfo = new TopicInfo(
-                    id, name, config, List.copyOf(partitions), Objects.requireNonNullElse(initialLeaderEpoch, 0));
+            cachedInfo = new TopicInfo(id, name, config, List.copyOf(partitions));
         }
         return cachedInfo;
     }

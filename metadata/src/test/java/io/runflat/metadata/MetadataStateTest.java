@@ -81,7 +81,7 @@ class MetadataStateTest {
     }
 
     private void addTopic(TopicId topicId, String name) {
-        state.applyRecord(new MetadataRecord.Topic(topicId, name, TopicConfig.DEFAULT, 4));
+        state.applyRecord(new MetadataRecord.Topic(topicId, name, TopicConfig.DEFAULT));
         writePartition(topicId, 0, 0);
         writePartition(topicId, 1, 0);
     }

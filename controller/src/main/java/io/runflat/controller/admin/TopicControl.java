@@ -19,7 +19,6 @@ import io.runflat.controller.validation.ClusterCapacity;
 import io.runflat.controller.validation.EpochChecks;
 import io.runflat.controller.validation.RefusalException;
 import io.runflat.controller.validation.TopicValidation;
-import io.runflat.metadata.ClusterVersion;
 import io.runflat.metadata.MetadataRecord;
 import io.runflat.metadata.MetadataState;
 import io.runflat.metadata.PartitionInfo;
@@ -110,10 +109,7 @@ public final class TopicControl {
         TopicId topicId = request.validateOnly() ? new TopicId(0, 0) : TopicId.generate(random);
         if (!request.validateOnly()) {
             LOG.info("Creating topic {} with ID {} and {} partitions", topic.name(), topicId, layout.partitionCount());
-            Integer initialLeaderEpoch = state.getClusterVersion() >= ClusterVersion.CONFIRMED_DECISIONS
-                    ? state.getInitialLeaderEpoch()
-                    : null;
-            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config, initialLeaderEpoch));
+            writer.writeRecord(new MetadataRecord.Topic(topicId, topic.name(), config));
             addPartitions(state.getTopic(topicId), assignments, placer);
         }
         return new CreatedTopic(topicId, layout.partitionCount(), layout.replicationFactor(), config);

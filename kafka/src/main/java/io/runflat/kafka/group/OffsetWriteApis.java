@@ -24,7 +24,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
@@ -66,16 +65,13 @@ final class OffsetWriteApis implements ApiFamily {
     private void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
         ClusterImage image = shards.getImage();
         Permissions permissions = context.getPermissions();
-        // A client that is not a member may copy offsets with the leader epochs of another topic or cluster.
-        boolean hasConsumedEpochs = request.generationIdOrMemberEpoch() >= 0
-                && context.getClientSoftware().commitsConsumedLeaderEpoch();
         SortedMap<PartitionId, CommittedOffset> offsets = new TreeMap<>();
         for (var topic : request.topics()) {
             ResolvedTopic resolved =
                     ResolvedTopic.resolveTopic(image, permissions, AclOperation.READ, topic.name(), topic.topicId());
             for (var partition : topic.partitions()) {
                 PartitionId partitionId = resolved.findPartitionId(partition.partitionIndex());
-                if (partitionId != null && !(hasConsumedEpochs && isPositionInDeletedTopic(resolved, partition))) {
+                if (partitionId != null) {
                     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
                     offsets.put(
                             partitionId,
@@ -95,17 +91,6 @@ final class OffsetWriteApis implements ApiFamily {
                 context.getCommitOrigin(),
                 errors -> context.buildResponse(
                         offsets.size(), () -> createCommitResponse(request, image, permissions, errors)));
-    }
-
-    /**
-     * Returns whether the offset was read from an earlier topic of the same name. Its commit succeeds and stores nothing, like one
-     * that precedes the deletion. Offset 0 is kept, because a consumer that detects the truncation seeks to it with its old epoch.
-     */
-    private static boolean isPositionInDeletedTopic(ResolvedTopic resolved, OffsetCommitRequestPartition partition) {
-        int leaderEpoch = partition.committedLeaderEpoch();
-        return partition.committedOffset() > 0
-                && leaderEpoch >= 0
-                && leaderEpoch < Objects.requireNonNull(resolved.topic()).initialLeaderEpoch();
     }
 
     private static OffsetCommitResponseData createCommitResponse(

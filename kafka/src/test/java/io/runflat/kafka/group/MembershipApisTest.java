@@ -25,10 +25,6 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -37,7 +33,6 @@ import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,39 +153,6 @@ class MembershipApisTest {
                 .hasSize(1);
         assertThat(listGroups(new ListGroupsRequestData().setTypesFilter(List.of("Consumer")), 5))
                 .isEmpty();
-    }
-
-    /** The successor's leader epochs start at 8. */
-    @ParameterizedTest
-    @CsvSource({
-        "JAVA, 42, 7, false",
-        "LIBRDKAFKA, 42, 0, false",
-        "JAVA, 42, 8, true",
-        "JAVA, 42, -1, true",
-        "JAVA, 0, 7, true",
-        "OTHER, 42, 0, true"
-    })
-    void memberCommitsNoPositionInADeletedTopicToItsSuccessor(
-            ClientSoftware software, long offset, int leaderEpoch, boolean isStored) {
-        client.software = software;
-        cluster.raiseLeaderEpochTo(8);
-        String memberId = joinGroup(createJoin(), 3).memberId();
-        syncGroup(memberId, 3);
-        cluster.recreateTopic("orders");
-        var partition =
-                new OffsetCommitRequestPartition().setCommittedOffset(offset).setCommittedLeaderEpoch(leaderEpoch);
-        var request = new OffsetCommitRequestData()
-                .setGroupId(GROUP_ID)
-                .setMemberId(memberId)
-                .setGenerationIdOrMemberEpoch(1)
-                .setTopics(
-                        List.of(new OffsetCommitRequestTopic().setName("orders").setPartitions(List.of(partition))));
-
-        var response = client.sendRequest(request, 9, OffsetCommitResponseData.class);
-
-        assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
-                .isEqualTo(Errors.NONE.code());
-        assertThat(List.copyOf(cluster.fetchOffsets().values())).isEqualTo(isStored ? List.of(offset) : List.of());
     }
 
     @Test
