@@ -1,9 +1,10 @@
-# A new topic held first batches as if it had had an election
+# A new topic holds first batches as if it had had an election (open)
 
 **Found by** a tester (a model). After any topic's deletion, kafka-python needed 13 s instead of 2.4 s for one record to each of 100 new partitions.
 
-**Cause.** `ForwardingRaces` took a leader epoch above 0 for an election. That is the mistake of [controller-7](bug-controller-7-new-partition-subscription-timeout.md).
+**Cause.** `ForwardingRaces` takes a leader epoch above 0 for an election. That is the mistake of [controller-7](bug-controller-7-new-partition-subscription-timeout.md).
 
-**Fix.** It uses the same evidence: the leader found a log without an epoch marker. No cost. `LogStartTracker` keeps its comparison, which can only delay a deletion during a partition's first lease.
+**Failed attempt.** A leader that found a log without an epoch marker held nothing. A tester (a model) then showed reordering in 11 of 20 recreations of a topic, because the deleted
+topic's leader forwards batches to the new one. That is worse than the delay, so it was reverted. A fix needs metadata that says whether the name had a recent predecessor.
 
-**Test.** `NewReplicaTest.firstLeaderHoldsNoFirstBatchWhateverItsEpoch`.
+**Tests.** `NewReplicaTest.topicWithoutAPredecessorHoldsNoFirstBatch` is expected to fail. `recreatedTopicHoldsAFirstBatch` rules out that attempt.

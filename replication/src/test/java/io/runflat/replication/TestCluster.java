@@ -43,6 +43,7 @@ final class TestCluster implements ControllerChannel {
     final List<ReportPositionsRequest> positionReports = new ArrayList<>();
 
     ControllerError proposalResult = ControllerError.NONE;
+    String topicName = "events";
     TopicId topicId = PARTITION_ID.topicId();
     List<Integer> replicas = List.of(1, 2, 3);
     List<Integer> targetReplicas = List.of();
@@ -189,7 +190,8 @@ final class TestCluster implements ControllerChannel {
                 supersededReplicas != null
                         ? supersededReplicas
                         : replicas.stream().filter(id -> !isr.contains(id)).toList());
-        TopicInfo topic = new TopicInfo(topicId, "events", topicConfig, Collections.nCopies(partitionCount, partition));
+        TopicInfo topic =
+                new TopicInfo(topicId, topicName, topicConfig, Collections.nCopies(partitionCount, partition));
         return new ClusterImage(
                 1,
                 version,

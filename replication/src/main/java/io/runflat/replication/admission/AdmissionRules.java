@@ -174,7 +174,7 @@ public final class AdmissionRules {
                 return Wait.FORWARDED_BATCHES;
             }
             if (batch.isForwardable()
-                    && races.mayHaveBatchesInTransit(batch, leader)
+                    && races.mayHaveBatchesInTransit(batch, leader.getStartTimeMs())
                     && canWait(batch, SHORT_WAIT_MS)) {
                 return Wait.FORWARDED_BATCHES;
             }

@@ -1,7 +1,6 @@
 package io.runflat.replication.admission;
 
 import io.runflat.replication.RefusalHistory;
-import io.runflat.replication.leader.Leader;
 import io.runflat.replication.state.ReplicaState;
 import java.util.ArrayDeque;
 
@@ -56,9 +55,9 @@ final class ForwardingRaces {
      * Returns whether earlier batches of this client may still be on their way via a peer. A client changes to this leader when
      * it learns of the election, which can be minutes later, and its first batch here shows that.
      */
-    boolean mayHaveBatchesInTransit(IncomingBatch batch, Leader leader) {
+    boolean mayHaveBatchesInTransit(IncomingBatch batch, long epochStartMs) {
         long nowMs = replica.getShard().getTimeMs();
-        boolean mayHaveChangedLeader = !leader.isFirstLeader() && nowMs < leader.getStartTimeMs() + STALE_METADATA_MS;
+        boolean mayHaveChangedLeader = replica.getInfo().leaderEpoch() > 0 && nowMs < epochStartMs + STALE_METADATA_MS;
         if (mayHaveChangedLeader && batch.origin != null) {
             long firstArrivalMs =
                     replica.getUnsequencedProducers().getFirstArrivalTimeMs(batch.origin.client(), batch.arrivalTimeMs);

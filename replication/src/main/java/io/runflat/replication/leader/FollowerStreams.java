@@ -18,7 +18,7 @@ final class FollowerStreams {
     private final int leaderEpoch;
 
     /** The first epoch of a partition is not 0 once the cluster has deleted a topic. */
-    final boolean isFirstLeader;
+    private final boolean isFirstLeader;
 
     private final ReplicaState replica;
     private final PartitionLog log;

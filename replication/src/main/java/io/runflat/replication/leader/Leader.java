@@ -142,11 +142,6 @@ public final class Leader implements OutboundStream.Listener {
         return streams.openStream(subscription, sender);
     }
 
-    /** Returns whether the log had no epoch before this one. */
-    public boolean isFirstLeader() {
-        return streams.isFirstLeader;
-    }
-
     /** When this epoch began, in the shard's time. */
     public long getStartTimeMs() {
         return startTimeMs;
