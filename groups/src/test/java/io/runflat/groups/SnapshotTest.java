@@ -158,6 +158,26 @@ class SnapshotTest {
     }
 
     @Test
+    void followerLoadsTheEarlierSnapshotAfterItsLogStartWasLowered() {
+        cluster.commitOffset(ORDERS_1, 7);
+        commitUntilTrimmed();
+        cluster.runForMs(100);
+        long winnerStartOffset = log.startOffset;
+        long winnerEndOffset = log.highWatermark;
+        cluster.commitOffset(ORDERS_1, 8);
+        commitUntilTrimmed();
+        cluster.runForMs(100);
+        assertThat(log.startOffset).isGreaterThan(winnerStartOffset);
+
+        log.startOffset = winnerStartOffset;
+        log.forceElection(1, winnerEndOffset);
+        cluster.runForMs(10);
+        cluster.moveCoordinator(2);
+
+        assertThat(cluster.fetchOffsets()).isEqualTo(Map.of(ORDERS_0, 199L, ORDERS_1, 7L));
+    }
+
+    @Test
     void replacesLostRangeWithSnapshotOfLoadedState() {
         loseSecondOfThreeCommits();
         cluster.scheduler.runUntil(() -> log.startOffset > 0, 1_000);

@@ -3,18 +3,25 @@ package io.runflat.replication;
 import static io.runflat.replication.TestRecordFilter.encodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.runflat.common.RecordBatches;
 import io.runflat.metadata.TopicConfig;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Broker 3 wins a forced election. Broker 2 rejoins the ISR from the discarded history, which appended further records and then
  * raised the log start, as the group log does after a snapshot.
  */
 class DiscardedLogStartTest {
+    private static final int LAST_OFFSET_DELTA_INDEX = 23;
+
     private final TestCluster cluster = new TestCluster();
     private final TestBroker first = cluster.getBroker(1);
     private final TestBroker second = cluster.getBroker(2);
@@ -61,21 +68,14 @@ class DiscardedLogStartTest {
 
     @Test
     void compactedFollowerRestoresTheDeletedKeys() {
-        cluster.replicas.forEach(brokerId -> cluster.getBroker(brokerId).renewsLease = true);
-        cluster.topicConfig =
-                TopicConfig.create(Map.of("cleanup.policy", "compact,delete", "segment.ms", "500"), Map.of());
-        cluster.publishImage();
-        long[] records =
-                LongStream.range(0, 100).map(key -> encodeRecord((int) key, 1)).toArray();
-        cluster.commitValues(records);
-        cluster.waitUntil(() -> second.getLog().getRanges().getCompactedEndOffset() > 50);
+        commitCompactedPrefix();
         stopThird();
         deleteRecords(50);
         forceElectionOfThird();
 
         assertThat(second.getLog().getRanges().isComplete()).isTrue();
         assertThat(second.readCommitted())
-                .isEqualTo(LongStream.of(records).boxed().toList());
+                .isEqualTo(LongStream.of(listKeyedRecords()).boxed().toList());
     }
 
     /** No replica has the deleted records, so a lower log start would make them a lost range. */
@@ -101,11 +101,135 @@ class DiscardedLogStartTest {
         assertThat(second.getLog().getStartOffset()).isEqualTo(5);
     }
 
+    @Test
+    void followerBackfillsTheWholeBatchIfItsStartIsInsideAGap() {
+        commitCompactedPrefix();
+        commitBatchOfTenOffsets(encodeRecord(100, 1));
+        commitBatchOfTenOffsets(encodeRecord(100, 2));
+        deleteAndCompactWithoutThird();
+        assertThat(second.readRecords()).containsExactly(encodeRecord(100, 2));
+        forceElectionOfThird();
+
+        assertThat(second.getLog().getRanges().listAbsentRanges()).isEmpty();
+        assertThat(second.readRecords()).hasSize(102).isEqualTo(third.readRecords());
+    }
+
+    /** A lower start would make the batch absent, although its offsets from the start on may have no other good copy. */
+    @Test
+    void followerKeepsThePartlyDeletedBatchIfTheWinnerIsDamaged() {
+        commitCompactedPrefix();
+        commitBatchOfTenOffsets(encodeRecord(100, 1));
+        commitBatchOfTenOffsets(encodeRecord(101, 1));
+        deleteAndCompactWithoutThird();
+        third.reportedDamage = List.of(TestCluster.PARTITION_ID);
+        forceElectionOfThird();
+
+        assertThat(second.getLog().getStartOffset()).isEqualTo(105);
+        assertThat(third.getLog().getStartOffset()).isEqualTo(105);
+    }
+
+    /** An adoption would also delete the intact records, such as the group log's only snapshot. */
+    @Test
+    void corruptWinnerKeepsItsIntactRecordsBelowADiscardedLogStart() throws IOException {
+        commitRange(0, 1_500);
+        stopThird();
+        deleteRecords(1_000);
+        Path segment = third.fileSystem.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .findFirst()
+                .orElseThrow();
+        third.fileSystem.corruptByte(segment, 10_000);
+        cluster.isolate(3);
+        third.start();
+        cluster.publishImage();
+        cluster.waitUntil(() -> third.getLog().getDamage().findCorruptRange(0) != null);
+        long intactOffset = third.getLog().getDamage().findCorruptRange(0).endOffset();
+        first.crash();
+        electThird();
+        cluster.network.unblockAllLinks();
+        admitSecond();
+
+        assertThat(third.getLog().getStartOffset()).isZero();
+        assertThat(second.readRange(intactOffset, 1_500)).isEqualTo(listValues(intactOffset, 1_500));
+    }
+
+    @Test
+    void leaderThatStillBackfillsKeepsTheLoweredStart() {
+        commitRange(0, 10);
+        stopThird();
+        deleteRecords(5);
+        restartWinnerDuringBackfill();
+
+        assertThat(List.of(first, second, third))
+                .allSatisfy(broker -> assertThat(broker.readCommitted()).isEqualTo(listValues(0, 10)));
+    }
+
+    /** The metadata shows only that the winner is incomplete, not that its absent range is above the deleted offsets. */
+    @Test
+    @ExpectedToFail(value = "backfilling-leader-adopts-reverted-deletion", withExceptions = AssertionError.class)
+    void successorOfAnIncompleteWinnerKeepsTheLoweredStart() {
+        commitRange(0, 10);
+        commitRangeThatThirdSkips();
+        deleteRecords(5);
+        restartWinnerDuringBackfill();
+
+        assertThat(second.getLog().getStartOffset()).isZero();
+    }
+
+    /** Broker 2 leads with a lowered start and without the records when broker 1 returns. No backfill asks a fenced broker. */
+    private void restartWinnerDuringBackfill() {
+        second.fenced = true;
+        third.fenced = true;
+        forceElectionOfThird();
+        assertThat(second.getLog().getRanges().isComplete()).isFalse();
+        third.crash();
+        second.fenced = false;
+        cluster.incompleteReplicas = cluster.incompleteReplicas.isEmpty() ? List.of(2) : List.of(2, 3);
+        first.start();
+        cluster.electLeader(2, List.of(2));
+        cluster.waitUntil(() -> first.getLog().getEndEpoch() == cluster.leaderEpoch);
+        third.fenced = false;
+        third.start();
+        cluster.unadmittedReplicas = List.of();
+        cluster.commitIsr(2, 1, 3);
+        cluster.scheduler.runForMs(10_000);
+    }
+
+    private void commitCompactedPrefix() {
+        cluster.replicas.forEach(brokerId -> cluster.getBroker(brokerId).renewsLease = true);
+        cluster.topicConfig =
+                TopicConfig.create(Map.of("cleanup.policy", "compact,delete", "segment.ms", "500"), Map.of());
+        cluster.publishImage();
+        cluster.commitValues(listKeyedRecords());
+        cluster.waitUntil(() -> cluster.replicas.stream()
+                .allMatch(id -> cluster.getBroker(id).getLog().getRanges().getCompactedEndOffset() > 50));
+    }
+
+    private static long[] listKeyedRecords() {
+        return LongStream.range(0, 100).map(key -> encodeRecord((int) key, 1)).toArray();
+    }
+
+    private void commitBatchOfTenOffsets(long value) {
+        ByteBuf batch =
+                first.createBatch(value, RecordBatches.NO_PRODUCER_ID, -1, -1).setInt(LAST_OFFSET_DELTA_INDEX, 9);
+        RecordBatches.setAttributesAndMaxTimestamp(batch, 0, (short) 0, RecordBatches.getMaxTimestamp(batch, 0));
+        assertThat(cluster.waitForResult(first.appendBatch(batch, 1)).error).isEqualTo(PartitionError.NONE);
+    }
+
+    private void deleteAndCompactWithoutThird() {
+        third.renewsLease = false;
+        stopThird();
+        deleteRecords(105);
+        cluster.waitUntil(() -> second.getLog().getRanges().getCompactedEndOffset() >= 110);
+    }
+
     private void commitRangeThatThirdSkips() {
         cluster.waitForCatchUp(3);
         cluster.isolate(3);
         cluster.commitIsr(1, 2);
-        commitRange(0, 10);
+        long endOffset = first.getLog().getEndOffset();
+        commitRange(endOffset, endOffset + 10);
+        cluster.incompleteReplicas = List.of(3);
         third.getLog().skipTo(first.getLog().createCommittedSnapshot(), 1_000, 0);
         stopThird();
         cluster.network.unblockAllLinks();
@@ -141,9 +265,19 @@ class DiscardedLogStartTest {
     private void forceElectionOfThird() {
         first.crash();
         third.start();
+        electThird();
+        admitSecond();
+    }
+
+    private void electThird() {
         cluster.forcedElectionEpoch = cluster.leaderEpoch + 1;
+        cluster.unadmittedReplicas = List.of(1, 2);
         cluster.electLeader(3, List.of(3));
+    }
+
+    private void admitSecond() {
         cluster.waitUntil(() -> second.getLog().getEndEpoch() == cluster.leaderEpoch);
+        cluster.unadmittedReplicas = List.of(1);
         cluster.commitIsr(3, 2);
         cluster.waitForCatchUp(2);
         cluster.scheduler.runForMs(10_000);

@@ -206,16 +206,17 @@ public final class Follower {
             LOG.warn("Two metadata histories have assigned leader epoch {} of {}", conflict.epoch(), replica);
             unsubscribe();
             onDiverged(leaderLog.findEndBefore(conflict.epoch()));
-        } else if (LogStartRestoration.isDue(log, leaderLog)) {
+        } else {
             lowerLogStart(leaderLog);
         }
     }
 
     private void lowerLogStart(LogOutline leaderLog) {
-        if (LogStartRestoration.tryLowerStart(log, leaderLog)) {
+        LogStartRestoration.Result result = LogStartRestoration.lowerStart(replica, leaderLog);
+        if (result == LogStartRestoration.Result.LOWERED) {
             LOG.info("Replica {} starts at offset {} again after a forced election", replica, leaderLog.startOffset());
             onAbsentRange.run();
-        } else {
+        } else if (result == LogStartRestoration.Result.READ_PENDING) {
             unsubscribe();
             subscribeLater();
         }

@@ -152,9 +152,9 @@ final class RangeFetch {
     private boolean mayUsePeer(BrokerInfo peer) {
         return peers.isRunning(peer)
                 && (!replica.getTopic().config().isCompacted()
-                        || peers.isAdmitted(peer.id())
+                        || replica.isPeerAdmitted(peer.id())
                         || replica.getInfo().replicas().stream()
-                                .allMatch(id -> lackingBrokerIds.contains(id) || !peers.isAdmitted(id)));
+                                .allMatch(id -> lackingBrokerIds.contains(id) || !replica.isPeerAdmitted(id)));
     }
 
     /** Ends the fetch at once, and keeps nothing that is not committed. */

@@ -39,7 +39,7 @@ final class RangePeers {
                 .map(shard::findBroker)
                 .filter(Objects::nonNull)
                 .filter(peer -> !peer.fenced())
-                .sorted(Comparator.comparing((BrokerInfo peer) -> !isAdmitted(peer.id()))
+                .sorted(Comparator.comparing((BrokerInfo peer) -> !replica.isPeerAdmitted(peer.id()))
                         .thenComparing(peer -> isImpaired(peer.id()))
                         .thenComparing(peer -> client == null || !client.isConnectedTo(peer.id()))
                         .thenComparing(peer -> !info.isComplete(peer.id()))
@@ -49,21 +49,13 @@ final class RangePeers {
                 .toList();
     }
 
-    /** See {@link ReplicaState#isAdmitted}. */
-    boolean isAdmitted(int peerId) {
-        BrokerInfo peer = replica.getShard().findBroker(peerId);
-        return peer != null
-                && replica.getInfo().replicas().contains(peerId)
-                && ReplicaCondition.hasDirectory(peer, replica.getInfo().getDirectoryId(peerId));
-    }
-
     /**
      * Returns the offset up to which the peer's log start refers to the records of this log. A forced election reuses offsets,
      * so after one the peer must have followed its leader.
      */
     long findCommonPrefixEnd(int peerId) {
         PartitionInfo info = replica.getInfo();
-        return info.forcedElectionEpoch() < 0 || (info.isr().contains(peerId) && isAdmitted(peerId))
+        return info.forcedElectionEpoch() < 0 || (info.isr().contains(peerId) && replica.isPeerAdmitted(peerId))
                 ? replica.findCommonPrefixEnd().orElse(0)
                 : 0;
     }

@@ -4,6 +4,7 @@ import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
 import io.runflat.metadata.PartitionInfo;
+import io.runflat.metadata.ReplicaCondition;
 import io.runflat.metadata.TopicInfo;
 import io.runflat.storage.AbsentRange;
 import io.runflat.storage.DataDirectory;
@@ -158,6 +159,14 @@ public final class ReplicaState {
     public boolean isAdmitted() {
         return info.replicas().contains(shard.getBrokerId())
                 && info.getDirectoryId(shard.getBrokerId()).equals(directory.getId());
+    }
+
+    /** See {@link #isAdmitted}. */
+    public boolean isPeerAdmitted(int peerId) {
+        BrokerInfo peer = shard.findBroker(peerId);
+        return peer != null
+                && info.replicas().contains(peerId)
+                && ReplicaCondition.hasDirectory(peer, info.getDirectoryId(peerId));
     }
 
     /** A leader backfills even as a temporary substitute, since consumers read from it. */
