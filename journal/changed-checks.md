@@ -207,8 +207,8 @@ Testers (models) who did not write these changes read them.
 
 ## Listings from the coordinators
 
-Not reviewed:
+Testers (models) who did not write these changes read them. They found the changed tests of late requests, revoked sessions, cold reads and large batches as strict or stricter.
 
-- `ListingCoverageTest` requires a complete listing where it required `NOT_COORDINATOR` after a move or an unfencing. The retry test of `MembershipApisTest` moved there.
-- `ReplacedCoordinatorTest` also freezes the replaced broker's image, since a broker that knows its successor now lists successfully.
+- `ListingCoverageTest` requires a complete listing where it required `NOT_COORDINATOR` after a move or an unfencing. The retry test of `MembershipApisTest` moved there. It is less strict in two cases: a fenced broker need not refuse, and the retry after a restart is checked only for Java.
+- `ReplacedCoordinatorTest` also freezes the replaced broker's image, since a broker that knows its successor now lists successfully. That weakened its other cases, so only the listing's case does it now.
 - `GroupCluster` stamps a request with the monotonic clock of the receiving broker instead of that of broker 0.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.groups.model.GroupDescription;
 import io.runflat.groups.model.GroupError;
-import io.runflat.groups.model.GroupListing;
 import io.runflat.groups.model.ItemErrors;
 import io.runflat.groups.model.JoinResult;
 import io.runflat.groups.model.MemberIdentity;
@@ -39,16 +38,22 @@ class ReplacedCoordinatorTest {
     }
 
     @Test
-    void describesListsAndRemovesNoMembers() {
+    void listsNoGroupsWithoutKnowingItsSuccessor() {
+        cluster.freezeImage(0);
+        replaceCoordinator();
+
+        assertThat(cluster.listGroups(0).error()).isEqualTo(GroupError.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    @Test
+    void describesAndRemovesNoMembers() {
         replaceCoordinator();
 
         GroupDescription description = cluster.runCall(callback -> replaced.describeGroup(GROUP_ID, callback));
-        GroupListing listing = cluster.listGroups(0);
         ItemErrors<MemberIdentity> leave =
                 cluster.runCall(callback -> replaced.leaveGroup(GROUP_ID, List.of(member.getIdentity()), callback));
 
-        assertThat(List.of(description.error(), listing.error(), leave.error()))
-                .containsOnly(GroupError.COORDINATOR_NOT_AVAILABLE);
+        assertThat(List.of(description.error(), leave.error())).containsOnly(GroupError.COORDINATOR_NOT_AVAILABLE);
     }
 
     @Test
@@ -70,7 +75,6 @@ class ReplacedCoordinatorTest {
 
     private void replaceCoordinator() {
         cluster.log.replicas.getFirst().frozen = true;
-        cluster.freezeImage(0);
         cluster.moveCoordinator(1);
     }
 }
