@@ -25,7 +25,7 @@ One run each on a real broker with a heap of 128 MiB and 600,000 keys, with the 
 | Values, then tombstones for all keys but the first; 9 MiB compacted | 16 MiB | 531,976 | 0 |
 | Values only | 64 MiB | 275,160 | 275,160 |
 
-Records that no pass may map yet, in the newest segment or within `min.compaction.lag.ms`, still reduce no size. Neither do those written after the offset was set.
+A [later fix](bug-retention-backlog-after-a-restart-or-move.md) covers restarts and moves. After a full key map, records that no pass may map yet, in the newest segment or within `min.compaction.lag.ms`, still reduce no size. Neither do those written after the offset was set.
 
 **Failed attempt.** The first version read the size of a closed log's released tail. Seed 800 of `RETENTION_CHANGES` found that.
 

@@ -242,6 +242,64 @@ class RetentionTest {
         assertThat(first.getLog().getSizeBytes()).isLessThan(20_000);
     }
 
+    /** The key map takes 192 keys, and the second broker is elected with the tombstones in its tail or newest segment. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15_000})
+    void electionBetweenThePassesOfABacklogAppliesKeysUpToTheLogEnd(int minLagMs) {
+        setKeyMapBytes(5_000);
+        writeWithoutCompaction(IntStream.range(-1, 220));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "min.compaction.lag.ms", String.valueOf(minLagMs),
+                "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(20_000);
+        second.renewsLease = true;
+        cluster.waitUntil(() -> second.getLog().getRanges().getCleanOffset() >= 192);
+        second.renewsLease = false;
+        writeTombstones();
+        cluster.electLeader(2, List.of(1, 2, 3));
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+
+        assertStartOffsets(0);
+        assertThat(second.getLog().getSizeBytes()).isLessThan(20_000);
+    }
+
+    @Test
+    void newLeaderAppliesTheTombstonesThatItReceivedAsAFollower() {
+        writeWithoutCompaction(IntStream.range(-1, 220));
+        second.renewsLease = true;
+        cluster.scheduler.runForMs(10_000);
+        second.renewsLease = false;
+        cluster.scheduler.runForMs(2_000);
+        writeTombstones();
+        second.compactionLoop.setLatencyNanos(200_000_000L, 200_000_000L);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+
+        assertStartOffsets(0);
+        assertThat(second.getLog().getSizeBytes()).isLessThan(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100_000})
+    void unflushedRecordsAtAnElectionDoNotSuspendSizeRetention(int minLagMs) {
+        writeWithoutCompaction(IntStream.range(0, 400));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "min.compaction.lag.ms", String.valueOf(minLagMs),
+                "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(minLagMs);
+        cluster.commitValues(encodeRecord(400, 0));
+        cluster.electLeader(2, List.of(1, 2, 3));
+        renewLeases();
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(second.getLog().getStartOffset()).isBetween(240L, 301L);
+    }
+
     @Test
     void loweredRetentionBytesCountsEarlierTombstones() {
         Map<String, String> settings = new HashMap<>(Map.of(

@@ -69,6 +69,12 @@ public interface LogRanges {
     /** Size retention counts a compacted range only if it is clean up to {@code offset}. Lasts until the log is closed. */
     void setRequiredCleanOffset(long offset);
 
+    /** Makes the retention checks flush the committed batches below {@code endOffset}, whatever their size and age. Returns whether any is unflushed. */
+    boolean requestFlush(long endOffset);
+
+    /** Returns false while writes to the directory fail with ENOSPC. */
+    boolean canFlush();
+
     /** No held range at or above this offset is compacted. */
     long getCompactedEndOffset();
 

@@ -112,11 +112,21 @@ final class CompactionPlanner {
     }
 
     /** Returns the end of the offsets that a pass may map. A partly compacted range counts even while its age is unknown. */
-    long findBacklogEndOffset() {
+    long findBacklogEndOffset(long requestedOffset) {
         return sections.stream()
-                .mapToLong(section ->
-                        measureBacklog(section, findCleanOffset(section), 0).endOffset())
+                .mapToLong(section -> measureBacklog(section, findCleanOffset(section), requestedOffset)
+                        .endOffset())
                 .reduce(log.getRanges().getCompactedEndOffset(), Math::max);
+    }
+
+    /** Returns whether the highest clean offset is not the end of a held range, as after a pass whose key map filled. */
+    boolean hasPartlyMappedRange() {
+        List<HeldRange> ranges = log.getRanges().listHeldRanges();
+        long cleanOffset = ranges.stream()
+                .mapToLong(held -> held.times().compaction().cleanOffset())
+                .reduce(0, Math::max);
+        return cleanOffset > log.getStartOffset()
+                && ranges.stream().noneMatch(held -> held.range().endOffset() == cleanOffset);
     }
 
     /** Returns a plan that only removes the tombstones below {@code limitOffset}, or null if there are none. */

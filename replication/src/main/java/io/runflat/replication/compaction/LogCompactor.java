@@ -28,6 +28,7 @@ final class LogCompactor {
 
     private List<Integer> replicaIds = List.of();
     private TopicConfig config;
+    private int leaderEpoch;
 
     /** The lowest expired offset that the replicas have reported. */
     private long purgeOffset;
@@ -74,8 +75,12 @@ final class LogCompactor {
         if (shard.getTimeMs() >= nextQueryMs && planner.planPurge(Long.MAX_VALUE) != null) {
             queryPeers(planner.findExpiredOffset());
         }
-        CompactionPlan plan =
-                planner.planCleaning(purgeOffset, Math.max(requestedOffset, backlog.updateEndOffset(planner)));
+        long backlogEndOffset = backlog.updateEndOffset(planner);
+        if (replica.getLog().getRanges().requestFlush(backlogEndOffset)) {
+            // A pass that ends below backlogEndOffset cannot measure, and would rewrite ranges that retention deletes.
+            return null;
+        }
+        CompactionPlan plan = planner.planCleaning(purgeOffset, Math.max(requestedOffset, backlogEndOffset));
         CompactionPlan localPlan = plan != null ? plan : planner.planPurge(purgeOffset);
         CompactionPlan joinedPlan =
                 localPlan == null || prefersAbsentRanges ? planner.planAcrossAbsentRanges(purgeOffset) : null;
@@ -94,7 +99,9 @@ final class LogCompactor {
             history.restartAt(shard.getTimeMs() + shard.getLeaseDurationMs());
         }
         replicaIds = replica.getInfo().replicas();
-        if (!config.equals(replica.getTopic().config())) {
+        if (leaderEpoch != replica.getInfo().leaderEpoch()
+                || !config.equals(replica.getTopic().config())) {
+            leaderEpoch = replica.getInfo().leaderEpoch();
             backlog.resetEndOffset();
         }
         if (partitionEpoch != replica.getInfo().partitionEpoch()

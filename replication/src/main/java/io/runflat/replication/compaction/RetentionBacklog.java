@@ -1,5 +1,6 @@
 package io.runflat.replication.compaction;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.replication.state.ReplicaState;
 import io.runflat.storage.LogConfig;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets whose keys must be applied before the size of a log counts for {@code retention.bytes}, since their tombstones
- * and smaller values may reduce it. Their end stays fixed until the passes reach it, so later writes cannot suspend retention.
+ * and smaller values may reduce it. Later writes do not raise their end, so they cannot suspend retention.
+ * A new leader starts from its log end, since its segments need not match those that the previous leader could compact.
  * Owned by the shard's event loop.
  */
 final class RetentionBacklog {
@@ -18,6 +20,16 @@ final class RetentionBacklog {
     private final PartitionLog log;
     private long endOffset;
     private int generation;
+    private int leaderEpoch = -1;
+
+    /** The upper bound of {@link #endOffset}: the log end after a reset, or the end of the plan that filled a key map. */
+    private long targetOffset;
+
+    /** The part of {@link #targetOffset} that a pass may map. */
+    private long eligibleEndOffset;
+
+    /** Write times may rise with a WAL replay or a copy, so {@code min.compaction.lag.ms} does not bound such a backlog. */
+    private boolean hasInheritedBacklog;
 
     /** Null unless a full key map has set {@link #endOffset}. */
     private @Nullable BacklogMeasurement measurement;
@@ -41,6 +53,8 @@ final class RetentionBacklog {
     void resetEndOffset() {
         generation = log.getGeneration();
         measurement = null;
+        targetOffset = UNKNOWN_OFFSET;
+        eligibleEndOffset = 0;
         setEndOffset(UNKNOWN_OFFSET);
     }
 
@@ -49,9 +63,18 @@ final class RetentionBacklog {
         if (generation != log.getGeneration()) {
             resetEndOffset();
         }
-        if (endOffset == UNKNOWN_OFFSET) {
-            setEndOffset(planner.findBacklogEndOffset());
+        if (replica.getInfo().leader() != replica.getShard().getBrokerId()) {
+            return 0;
         }
+        if (targetOffset == UNKNOWN_OFFSET) {
+            targetOffset = log.getEndOffset();
+            hasInheritedBacklog = leaderEpoch != replica.getInfo().leaderEpoch() && planner.hasPartlyMappedRange();
+            leaderEpoch = replica.getInfo().leaderEpoch();
+        }
+        if (eligibleEndOffset < targetOffset) {
+            eligibleEndOffset = Math.clamp(planner.findBacklogEndOffset(targetOffset), eligibleEndOffset, targetOffset);
+        }
+        setEndOffset(findRequiredOffset());
         TopicConfig config = replica.getTopic().config();
         if (config.getCleanupPolicy().deletes()
                 && config.retentionBytes() != LogConfig.UNLIMITED
@@ -66,8 +89,21 @@ final class RetentionBacklog {
     void recordFullKeyMap(CompactionPlan plan) {
         if ((measurement == null || plan.cleanOffset() >= endOffset) && plan.dirtyEndOffset() >= endOffset) {
             measurement = new BacklogMeasurement(log, plan);
-            setEndOffset(plan.dirtyEndOffset());
+            targetOffset = plan.dirtyEndOffset();
+            eligibleEndOffset = targetOffset;
+            setEndOffset(targetOffset);
         }
+    }
+
+    /** Omits the batches that a full directory may be unable to flush or commit until retention has freed space. */
+    private long findRequiredOffset() {
+        boolean hasMinLag = replica.getTopic().config().getCleanupPolicy().minLagMs() > 0;
+        if (replica.getDirectory().getHealth() != DirectoryHealth.FULL) {
+            return hasMinLag && !hasInheritedBacklog ? eligibleEndOffset : targetOffset;
+        }
+        return hasMinLag || !log.getRanges().canFlush()
+                ? eligibleEndOffset
+                : Math.clamp(log.getCommittedOffset(), eligibleEndOffset, targetOffset);
     }
 
     private void setEndOffset(long offset) {

@@ -68,6 +68,10 @@ public final class DirectoryStatus {
         setFull(true);
     }
 
+    public boolean hasRecentDiskFullError() {
+        return remainingFullChecks.get() > 0;
+    }
+
     /** Records the result of the periodic free space check. */
     public void recordSpaceCheck(boolean belowReserve) {
         boolean recentError = remainingFullChecks.getAndUpdate(count -> Math.max(0, count - 1)) > 0;

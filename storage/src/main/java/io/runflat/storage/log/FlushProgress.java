@@ -12,6 +12,7 @@ final class FlushProgress {
     final CompressionBackoff compressionBackoff = new CompressionBackoff(MAX_UNSAMPLED_FLUSHES);
 
     boolean requested;
+    long requiredEndOffset;
     long waitingSinceMs = NOT_WAITING;
 
     @Nullable

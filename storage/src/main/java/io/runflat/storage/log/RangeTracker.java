@@ -151,6 +151,17 @@ final class RangeTracker implements LogRanges {
         requiredCleanOffset = offset;
     }
 
+    @Override
+    public boolean requestFlush(long endOffset) {
+        log.flushProgress.requiredEndOffset = endOffset;
+        return state.tail.getFlushedOffset() < endOffset && state.tail.getFlushableBytes() > 0;
+    }
+
+    @Override
+    public boolean canFlush() {
+        return !log.shard.services.context().status().hasRecentDiskFullError();
+    }
+
     long getRequiredCleanOffset() {
         return requiredCleanOffset;
     }

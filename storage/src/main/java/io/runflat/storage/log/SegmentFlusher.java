@@ -90,7 +90,8 @@ final class SegmentFlusher {
         if (logConfig.retentionMs() != LogConfig.UNLIMITED) {
             maxAgeMs = Math.min(maxAgeMs, logConfig.retentionMs() / 2);
         }
-        if (nowMs - log.flushProgress.waitingSinceMs >= maxAgeMs) {
+        if (nowMs - log.flushProgress.waitingSinceMs >= maxAgeMs
+                || log.state.tail.getFlushedOffset() < log.flushProgress.requiredEndOffset) {
             requestFlush(log);
         }
     }
