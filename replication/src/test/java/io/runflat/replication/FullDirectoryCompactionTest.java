@@ -75,6 +75,49 @@ class FullDirectoryCompactionTest {
         assertLargeSegmentsAreCompacted();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 10_000})
+    void compactsLargeSegmentsWithMoreKeysThanTheKeyMap(int keyMapBytes) {
+        for (TestBroker broker : replicas) {
+            broker.keyMapBytes = keyMapBytes;
+            broker.crash();
+            broker.start();
+        }
+        cluster.electLeader(1, List.of(1, 2, 3));
+        configureTopic(Map.of("segment.bytes", "200000"));
+        commitHalfSupersededKeys();
+        configureTopic(Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0"));
+
+        assertCompactionFreesDirectories(300);
+    }
+
+    /** The output of the larger segment exceeds the reserve. */
+    @ParameterizedTest
+    @ValueSource(ints = {16_000, 400_000})
+    void purgesTombstonesOfALogWithoutDirtyRanges(int segmentBytes) {
+        configureTopic(Map.of("segment.bytes", "" + segmentBytes));
+        IntStream.range(0, 1_000).forEach(key -> cluster.commitValues(encodeRecord(key, key < 300 ? 0 : TOMBSTONE)));
+        cluster.scheduler.runForMs(10_000);
+        configureTopic(Map.of(
+                "cleanup.policy",
+                "compact",
+                "segment.ms",
+                "500",
+                "min.cleanable.dirty.ratio",
+                "0",
+                "delete.retention.ms",
+                "60000"));
+        setLeaseRenewal(true);
+        cluster.waitUntil(() ->
+                replicas.stream().allMatch(broker -> broker.getLog().getRanges().getCleanOffset() == 1_000));
+        cluster.scheduler.runForMs(10_000);
+        fillDirectories();
+
+        cluster.scheduler.runForMs(180_000);
+
+        assertThat(replicas).map(broker -> broker.directory.getHealth()).containsOnly(DirectoryHealth.HEALTHY);
+    }
+
     private void assertLargeSegmentsAreCompacted() {
         configureTopic(Map.of("segment.bytes", "200000"));
         commitHalfSupersededKeys();

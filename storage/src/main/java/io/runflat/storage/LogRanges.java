@@ -60,8 +60,8 @@ public interface LogRanges {
      */
     long getMaxSegmentBytes();
 
-    /** Returns whether replacing a suffix of the held {@code range} would free its space. */
-    boolean canFreeSuffix(OffsetRange range);
+    /** Returns an upper bound of the size of the held {@code range}, or 0 if replacing its suffix would free no space. */
+    long getTruncatableBytes(OffsetRange range);
 
     /** Tells the expiry listener that compaction would leave {@code retention.bytes} after {@code endOffset}. */
     void reportExpiry(long endOffset);

@@ -131,6 +131,80 @@ final class LogRangesTest {
     }
 
     @Test
+    void startRepeatsATruncationAfterAPowerLoss() {
+        storage.scheduler.runForMs(10_000);
+        storage.closeDirectory();
+        storage.startDirectory();
+        PartitionLog log = storage.findLog(0);
+        int endOffset =
+                (int) log.getRanges().listHeldRanges().getFirst().range().endOffset();
+        replaceBatches(log, batches.subList(10, endOffset));
+        storage.scheduler.runUntil(() -> !log.getRanges().hasUndurableReplacement(), 1_000);
+
+        storage.losePower();
+        long usableBytes = storage.fileSystem.getUsableBytes(SimulatedStorage.PATH);
+        storage.startDirectory();
+        storage.scheduler.runForMs(500);
+
+        assertThat(storage.fileSystem.getUsableBytes(SimulatedStorage.PATH)).isGreaterThan(usableBytes);
+        storage.assertLogEndsWith(storage.findLog(0), batches);
+    }
+
+    @Test
+    void truncationKeepsBatchesThatAreFlushedBeforeTheSecondReplacementIsDurable() {
+        PartitionLog log = storage.createLog(2);
+        List<TestBatch> expected = storage.appendCommittedBatches(log, 15, BATCH_SIZE);
+        int flushedOffset =
+                (int) log.getRanges().listHeldRanges().getLast().range().endOffset();
+        List<TestBatch> replaced = List.copyOf(expected.subList(flushedOffset, 15));
+        replaceBatches(log, replaced);
+        // A flush extends the first segment with the replaced offsets.
+        storage.scheduler.runForMs(10_000);
+        for (int index = 0; index < 30; index++) {
+            expected.add(storage.appendBatch(log, BATCH_SIZE));
+        }
+        storage.waitUntilDurable(log);
+
+        storage.walLoop.setStalled(true);
+        replaceBatches(log, replaced);
+        log.advanceCommittedOffset(log.getEndOffset());
+        storage.scheduler.runUntil(() -> log.getRanges().listHeldRanges().size() == 3, 1_000);
+        storage.walLoop.setStalled(false);
+        storage.scheduler.runForMs(500);
+
+        long endOffset = log.getRanges().listHeldRanges().getLast().range().endOffset();
+        CompletableFuture<RangeData> result = new CompletableFuture<>();
+        log.getRanges()
+                .readRange(
+                        endOffset - 1, endOffset, RangeEncoding.BATCHES, WorkClass.NEEDED_COMPACTION, result::complete);
+        assertThat(storage.scheduler.runUntilComplete(result)).isInstanceOf(RangeData.Records.class);
+        assertThat(log.getDamage().findCorruptRange(0)).isNull();
+    }
+
+    @Test
+    void truncatableBytesCoverAPrefixWhoseBatchesExceedTheMeanSize() {
+        PartitionLog log = storage.createLog(2);
+        storage.appendCommittedBatches(log, 10, 900);
+        List<TestBatch> suffix = storage.appendCommittedBatches(log, 100, 100);
+        storage.scheduler.runForMs(10_000);
+
+        replaceBatches(log, suffix);
+
+        assertThat(log.getRanges().getTruncatableBytes(new OffsetRange(0, 10))).isGreaterThanOrEqualTo(9_000);
+    }
+
+    private void replaceBatches(PartitionLog log, List<TestBatch> replaced) {
+        RangeWriter writer = log.getRanges()
+                .createWriter(
+                        replaced.getFirst().baseOffset(),
+                        replaced.getLast().getEndOffset(),
+                        WorkClass.NEEDED_COMPACTION);
+        writer.appendData(TestBatch.encodeBatches(replaced), () -> {});
+        writer.commitRange(null, _ -> {});
+        storage.scheduler.runUntil(log.getRanges()::hasUndurableReplacement, 1_000);
+    }
+
+    @Test
     void absentBytesDoNotCountForRetention() {
         target.skipTo(source.createCommittedSnapshot(), 1 << 20, 0);
         storage.appendCommittedBatches(target, 100, BATCH_SIZE);

@@ -253,12 +253,12 @@ final class CompactionPass {
                 && (rangeIndex == ranges.size()
                         || isDirectoryFull()
                         || ranges.get(rangeIndex).range().startOffset() != current.writer.getEndOffset()
-                        || !needsRewriting(ranges.get(rangeIndex))
+                        || !needsRewriting(rangeIndex)
                         || !current.canMerge(ranges.get(rangeIndex), clock.estimateWriteTimeMs()))) {
             commitSegment(current);
             return;
         }
-        while (rangeIndex < ranges.size() && !needsRewriting(ranges.get(rangeIndex))) {
+        while (rangeIndex < ranges.size() && !needsRewriting(rangeIndex)) {
             rangeIndex++;
         }
         if (rangeIndex == ranges.size() || (current == null && shouldYield())) {
@@ -268,9 +268,12 @@ final class CompactionPass {
         }
     }
 
-    private boolean needsRewriting(HeldRange held) {
+    /** A part is rewritten even if it loses no record, because it would prevent the truncation after the earlier parts. */
+    private boolean needsRewriting(int index) {
+        HeldRange held = ranges.get(index);
         return held.range().endOffset() > log.getStartOffset()
-                && (held.times().compaction().getCleanOffset(held.range().startOffset()) < mapEndOffset
+                && (index < partsEndIndex
+                        || held.times().compaction().getCleanOffset(held.range().startOffset()) < mapEndOffset
                         || plan.purgesRange(held));
     }
 
@@ -315,8 +318,8 @@ final class CompactionPass {
         segment = null;
         HeldRange input = ranges.get(rangeIndex);
         if (rangeIndex >= partsEndIndex
-                && input.sizeBytes() > log.getRanges().getMaxSegmentBytes()
-                && log.getRanges().canFreeSuffix(input.range())) {
+                && log.getRanges().getTruncatableBytes(input.range())
+                        > log.getRanges().getMaxSegmentBytes()) {
             splitRange(new ArrayList<>(), input.range().startOffset());
             return;
         }

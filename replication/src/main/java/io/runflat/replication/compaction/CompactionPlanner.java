@@ -213,18 +213,17 @@ final class CompactionPlanner {
         return 2 * MAX_DIRTY_RETENTION_FRACTION * config.retentionBytes() + config.segmentBytes();
     }
 
-    /** Returns whether uncompacted bytes cannot wait for the background budget, because of {@code retention.bytes} or a full directory. */
+    /** Returns whether the due pass of {@code replica} cannot wait for the background budget, because of {@code retention.bytes} or a full directory. */
     static boolean isLagging(ReplicaState replica, ClusterClock clock) {
-        return (replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED
-                        || replica.getDirectory().getHealth() == DirectoryHealth.FULL)
-                && new CompactionPlanner(replica, clock, new CleanOffsetHistory()).hasLaggingSection();
+        return replica.getDirectory().getHealth() == DirectoryHealth.FULL
+                || (replica.getTopic().config().retentionBytes() != LogConfig.UNLIMITED
+                        && new CompactionPlanner(replica, clock, new CleanOffsetHistory()).hasLaggingSection());
     }
 
     private boolean hasLaggingSection() {
-        return (isDirectoryFull && planAcrossAbsentRanges(0) != null)
-                || sections.stream()
-                        .map(section -> measureBacklog(section, findCleanOffset(section), 0))
-                        .anyMatch(backlog -> exceedsSpaceLimit(backlog, laggingBytes));
+        return sections.stream()
+                .map(section -> measureBacklog(section, findCleanOffset(section), 0))
+                .anyMatch(backlog -> exceedsSpaceLimit(backlog, laggingBytes));
     }
 
     private boolean exceedsSpaceLimit(Backlog backlog, double minDirtyBytes) {

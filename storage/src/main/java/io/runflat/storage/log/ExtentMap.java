@@ -36,7 +36,10 @@ final class ExtentMap {
     private long storedBytes;
     private long compactedEndOffset;
 
-    /** Null after a restart: beyond its checkpointed end, the last file and its index may hold obsolete data. */
+    /**
+     * Null after a restart: beyond its checkpointed end, the last file and its index may hold obsolete data. Never a segment
+     * whose last offset is replaced, since a truncation of its file may be pending.
+     */
     private @Nullable Segment appendableSegment;
 
     /** A running flush extends this segment, so its files are needed even if it has no extent. */
@@ -146,7 +149,6 @@ final class ExtentMap {
      */
     List<Segment> completeFlush(Segment target, Segment written) {
         flushTarget = null;
-        appendableSegment = written.endOffset() > target.endOffset() ? written : null;
         long offset = target.endOffset();
         IndexEntry entry = target.endPosition() == 0
                 ? IndexEntry.createFirstEntry(target)
@@ -168,6 +170,7 @@ final class ExtentMap {
             startOffset = replacement.endOffset();
         }
         putExtent(new Extent(written, startOffset, written.endOffset(), entry));
+        appendableSegment = written.endOffset() > Math.max(offset, startOffset) ? written : null;
         return releaseSegments(List.of(written));
     }
 

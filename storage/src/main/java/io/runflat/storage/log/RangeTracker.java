@@ -135,8 +135,9 @@ final class RangeTracker implements LogRanges {
     }
 
     @Override
-    public boolean canFreeSuffix(OffsetRange range) {
-        return state.extents.findTruncatableExtent(range.endOffset()) != null;
+    public long getTruncatableBytes(OffsetRange range) {
+        Extent extent = state.extents.findTruncatableExtent(range.endOffset());
+        return extent == null ? 0 : extent.segment().batchBytes();
     }
 
     @Override
@@ -220,6 +221,16 @@ final class RangeTracker implements LogRanges {
     long findFirstAbsentOffset() {
         List<AbsentRange> ranges = listAbsentRanges();
         return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().range().startOffset();
+    }
+
+    /** Truncates the files with an unused suffix, since a crash may have preceded or undone their truncation. */
+    void repeatTruncations() {
+        for (Extent extent : state.extents.getExtents()) {
+            if (extent.endOffset() < extent.segment().endOffset()
+                    && state.extents.findTruncatableExtent(extent.endOffset()) != null) {
+                log.shard.submitter.submitBarrier(() -> truncateFile(extent));
+            }
+        }
     }
 
     private void truncateFile(Extent extent) {

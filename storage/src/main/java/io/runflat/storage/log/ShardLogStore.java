@@ -190,7 +190,10 @@ public final class ShardLogStore implements LogStore {
 
     /** Thread-safe. */
     public void startMaintenance() {
-        loop.execute(this::runTick);
+        loop.execute(() -> {
+            logs.values().forEach(log -> log.ranges.repeatTruncations());
+            runTick();
+        });
     }
 
     /** Causes a commit. Completes when all of this shard's earlier operations are durable. Thread-safe. */

@@ -43,7 +43,7 @@ final class WalBackedLog implements PartitionLog {
 
     private final ShardResources shard;
     private final SegmentFlusher flusher;
-    private final RangeTracker ranges;
+    final RangeTracker ranges;
     private final LogJournal journal;
     private final ColdLogReader coldReader;
 
