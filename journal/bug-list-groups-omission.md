@@ -33,7 +33,7 @@ restart, and missed the second case.
 **Tests.** `ListingCoverageTest`.
 
 **Cost.** Each broker sends one query per offsets partition for each batch of concurrent listings. The Java client receives each group once per replica. A broker that cannot reach a
-coordinator fails after 5 s, so there is no partial result while an offsets partition is offline.
+coordinator fails after 5 s. Later fixes cover [a failed link](bug-requests-2-one-link-blocks-listings.md) and [partial results](bug-requests-5-offline-partition-empties-listing.md).
 
 **Open.** A request does not say when its listing began or which brokers it includes. A connection's first request, long after a move, therefore looks like a new listing, and
 including the moved groups would give those two clients duplicates in plain use. They also get duplicates if the former coordinator answers before a move and the new one after it.

@@ -18,6 +18,7 @@ final class FakeShard implements Shard, Shards {
     private final EventLoop loop;
     private final Partition replica;
     private final Supplier<ClusterImage> image;
+    boolean isLeaseRenewed = true;
 
     FakeShard(EventLoop loop, Partition replica, Supplier<ClusterImage> image) {
         this.loop = loop;
@@ -43,6 +44,11 @@ final class FakeShard implements Shard, Shards {
     @Override
     public ClusterImage getImage() {
         return image.get();
+    }
+
+    @Override
+    public boolean hasLeaseFromAfter(long timeNanos) {
+        return isLeaseRenewed;
     }
 
     @Override

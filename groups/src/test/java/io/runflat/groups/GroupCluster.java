@@ -2,6 +2,7 @@ package io.runflat.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.runflat.common.DirectoryId;
 import io.runflat.common.Endpoint;
 import io.runflat.common.EventLoop;
 import io.runflat.common.PartitionId;
@@ -28,6 +29,8 @@ import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerOverrides;
 import io.runflat.metadata.ClusterImage;
 import io.runflat.metadata.ClusterVersion;
+import io.runflat.metadata.Impairment;
+import io.runflat.metadata.PartitionInfo;
 import io.runflat.metadata.TopicConfig;
 import io.runflat.metadata.TopicDefaults;
 import io.runflat.metadata.TopicInfo;
@@ -77,9 +80,11 @@ public final class GroupCluster {
     private final List<GroupCoordinators> brokers = new ArrayList<>();
     private final Map<Integer, ClusterImage> frozenImages = new TreeMap<>();
     private final Set<Integer> fencedIds = new HashSet<>();
+    private final Map<Integer, Impairment> impairments = new TreeMap<>();
     private final CommitPeriod commitPeriod = new CommitPeriod();
-    private final List<Shards> shards = new ArrayList<>();
+    private final List<FakeShard> shards = new ArrayList<>();
     private final SimulatedNetwork network;
+    private boolean hasOfflinePartition;
     private int clusterVersion = ClusterVersion.LATEST;
 
     public GroupCluster(long seed) {
@@ -143,6 +148,20 @@ public final class GroupCluster {
         } else {
             fencedIds.remove(brokerId);
         }
+    }
+
+    public void demoteBroker(int brokerId) {
+        impairments.put(brokerId, Impairment.UNREACHABLE_PEERS);
+    }
+
+    /** The broker's lease stays valid, but is not renewed. */
+    public void stopLeaseRenewal(int brokerId) {
+        shards.get(brokerId).isLeaseRenewed = false;
+    }
+
+    /** Adds a partition without a leader to the offsets topic. Only listings work afterwards. */
+    public void addOfflinePartition() {
+        hasOfflinePartition = true;
     }
 
     /** The broker's shards keep the current image. */
@@ -308,12 +327,35 @@ public final class GroupCluster {
                 SNAPSHOT_MIN_BYTES);
     }
 
+    private TopicInfo createOffsetsTopic() {
+        TopicInfo topic = log.getTopic();
+        if (!hasOfflinePartition) {
+            return topic;
+        }
+        List<Integer> replicas = List.of(0, 1, 2);
+        PartitionInfo offline = new PartitionInfo(
+                replicas,
+                Collections.nCopies(3, DirectoryId.NONE),
+                List.of(),
+                replicas,
+                PartitionInfo.NO_BROKER,
+                0,
+                0,
+                2,
+                2,
+                -1,
+                false,
+                -1,
+                List.of());
+        return new TopicInfo(topic.id(), topic.name(), TopicConfig.DEFAULT, List.of(log.getInfo(), offline));
+    }
+
     private ClusterImage createImage() {
         SortedMap<String, TopicInfo> topicsByName = new TreeMap<>();
         topicIds.forEach((name, id) -> topicsByName.put(
                 name, new TopicInfo(id, name, TopicConfig.DEFAULT, Collections.nCopies(2, log.getInfo()))));
         if (offsetsTopicExists) {
-            topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, log.getTopic());
+            topicsByName.put(TopicInfo.OFFSETS_TOPIC_NAME, createOffsetsTopic());
         }
         SortedMap<TopicId, TopicInfo> topics = new TreeMap<>();
         topicsByName.values().forEach(topic -> topics.put(topic.id(), topic));
@@ -331,7 +373,8 @@ public final class GroupCluster {
                             1,
                             List.of(),
                             fencedIds.contains(id),
-                            false));
+                            false,
+                            impairments.get(id)));
         }
         BrokerOverrides overrides =
                 new BrokerOverrides(new TreeMap<>(Map.of(BrokerOverrides.CLUSTER_DEFAULT, defaultBrokerSettings)));

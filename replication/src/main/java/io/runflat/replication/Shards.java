@@ -21,6 +21,11 @@ public interface Shards {
         return true;
     }
 
+    /** Returns whether the lease was granted after {@code timeNanos}, so that a later {@link #getImage} has every earlier election. */
+    default boolean hasLeaseFromAfter(long timeNanos) {
+        return false;
+    }
+
     default Shard getShard(PartitionId partitionId) {
         List<? extends Shard> shards = getShards();
         return shards.get(partitionId.getShardIndex(shards.size()));

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -25,6 +26,9 @@ import java.util.function.Consumer;
 final class ListingBatch {
     private static final long RETRY_INTERVAL_MS = 20;
 
+    /** The number of retries before {@link #maySkipCoordinator} applies. */
+    private static final long SKIP_RETRY_COUNT = 1_000 / RETRY_INTERVAL_MS;
+
     record Context(int brokerId, Shards shards, EventLoop loop, ListingClient client, long timeoutMs) {}
 
     record PendingListing(ListingCoverage coverage, Consumer<GroupListing> callback) {}
@@ -33,6 +37,7 @@ final class ListingBatch {
     private final List<PendingListing> listings;
     private final Runnable onComplete;
     private final long startNanos;
+    private final long creationNanos;
 
     /** The partitions without a successful response, each with the error to report at the timeout. */
     private final NavigableMap<PartitionId, GroupError> pendingErrors = new TreeMap<>();
@@ -41,13 +46,13 @@ final class ListingBatch {
     private final Map<Integer, List<GroupListing.Entry>> groupsByIndex = new HashMap<>();
 
     /** Counts retries instead of time, so that a pause of this process does not fail the batch. */
-    private long remainingRetryCount;
+    private long retryCount;
 
     ListingBatch(Context context, TopicInfo offsetsTopic, List<PendingListing> listings, Runnable onComplete) {
         this.context = context;
         this.listings = listings;
         this.onComplete = onComplete;
-        this.remainingRetryCount = Math.ceilDiv(context.timeoutMs(), RETRY_INTERVAL_MS);
+        this.creationNanos = context.loop().getClock().getMonotonicNanos();
         this.startNanos = listings.stream()
                 .mapToLong(listing -> listing.coverage().getStartNanos())
                 .min()
@@ -61,7 +66,7 @@ final class ListingBatch {
         if (pendingErrors.isEmpty()) {
             return;
         }
-        if (remainingRetryCount-- > 0) {
+        if (retryCount++ < Math.ceilDiv(context.timeoutMs(), RETRY_INTERVAL_MS)) {
             queryPartitionsFrom(pendingErrors.firstKey());
         } else if (pendingErrors.containsValue(GroupError.NOT_COORDINATOR)) {
             // Clients do not retry this error. A retry would keep a broker list that may lack the next coordinator.
@@ -85,6 +90,8 @@ final class ListingBatch {
     }
 
     private void queryPartition(PartitionId partitionId) {
+        // Read before the image, which the lease must cover.
+        boolean isImageConfirmed = context.shards().hasLeaseFromAfter(creationNanos);
         ClusterImage image = context.shards().getImage();
         PartitionInfo partition = image.findPartition(partitionId);
         BrokerInfo leader = partition == null ? null : image.brokers().get(partition.leader());
@@ -92,9 +99,28 @@ final class ListingBatch {
             pendingErrors.put(partitionId, GroupError.NOT_COORDINATOR);
         } else if (leader.id() != context.brokerId() && image.clusterVersion() < ClusterVersion.CONFIRMED_DECISIONS) {
             completePartition(partitionId, List.of());
+        } else if (isImageConfirmed && maySkipCoordinator(image, partitionId, leader)) {
+            completePartition(partitionId, List.of());
         } else if (!leader.equals(queriedBrokers.put(partitionId, leader))) {
             sendQuery(partitionId, leader);
         }
+    }
+
+    /**
+     * A broker with a failed link stays in the clients' metadata. It omits a partition whose unreachable coordinator is unchanged,
+     * unless it is a candidate for the next election. If the coordinator has crashed, the candidates still wait for its successor.
+     */
+    private boolean maySkipCoordinator(ClusterImage image, PartitionId partitionId, BrokerInfo leader) {
+        BrokerInfo localBroker = image.brokers().get(context.brokerId());
+        PartitionInfo partition = Objects.requireNonNull(image.findPartition(partitionId));
+        boolean isDemoted = localBroker != null && localBroker.impairment() != null;
+        boolean isCandidate =
+                partition.replicas().contains(context.brokerId()) && (!isDemoted || leader.impairment() != null);
+        return retryCount > SKIP_RETRY_COUNT
+                && pendingErrors.get(partitionId) == GroupError.COORDINATOR_NOT_AVAILABLE
+                && !isCandidate
+                && listings.stream()
+                        .allMatch(listing -> listing.coverage().isCoordinatorUnchanged(partitionId.index(), partition));
     }
 
     private void sendQuery(PartitionId partitionId, BrokerInfo leader) {
@@ -125,18 +151,13 @@ final class ListingBatch {
         groupsByIndex.put(partitionId.index(), groups);
         pendingErrors.remove(partitionId);
         if (pendingErrors.isEmpty()) {
-            Map<BitSet, GroupListing> results = new HashMap<>();
-            for (PendingListing listing : listings) {
-                listing.callback()
-                        .accept(results.computeIfAbsent(listing.coverage().getSelectedIndexes(), this::mergeGroups));
-            }
-            finishBatch();
+            finishBatch(GroupError.NONE);
         }
     }
 
-    private GroupListing mergeGroups(BitSet indexes) {
+    private GroupListing mergeGroups(GroupError error, BitSet indexes) {
         return new GroupListing(
-                GroupError.NONE,
+                error,
                 indexes.stream()
                         .boxed()
                         .flatMap(index -> groupsByIndex.getOrDefault(index, List.of()).stream())
@@ -144,14 +165,18 @@ final class ListingBatch {
     }
 
     private void failBatch(GroupError error) {
-        for (PendingListing listing : listings) {
-            listing.coverage().recordFailure();
-            listing.callback().accept(GroupListing.createFailure(error));
-        }
-        finishBatch();
+        listings.forEach(listing -> listing.coverage().recordFailure());
+        finishBatch(error);
     }
 
-    private void finishBatch() {
+    /** A failed response also has the groups of the confirmed partitions, because Sarama ignores {@code error}. */
+    private void finishBatch(GroupError error) {
+        Map<BitSet, GroupListing> results = new HashMap<>();
+        for (PendingListing listing : listings) {
+            listing.callback()
+                    .accept(results.computeIfAbsent(
+                            listing.coverage().getSelectedIndexes(), indexes -> mergeGroups(error, indexes)));
+        }
         pendingErrors.clear();
         groupsByIndex.clear();
         context.client().closeUnresponsiveConnections();

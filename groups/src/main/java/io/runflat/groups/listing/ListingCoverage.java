@@ -22,6 +22,7 @@ final class ListingCoverage {
 
     private final ListingRequest request;
     private final Map<Integer, BrokerInfo> brokersAtArrival;
+    private final TopicInfo topicAtArrival;
     private final BitSet selectedIndexes = new BitSet();
     private final ListingHistory.@Nullable Entry previousListing;
 
@@ -34,6 +35,7 @@ final class ListingCoverage {
             ListingHistory history) {
         this.request = request;
         this.brokersAtArrival = brokers;
+        this.topicAtArrival = offsetsTopic;
         for (int index = 0; index < offsetsTopic.partitions().size(); index++) {
             PartitionInfo partition = offsetsTopic.partitions().get(index);
             if (partition.leader() == brokerId
@@ -61,6 +63,12 @@ final class ListingCoverage {
                 || wasFenced(coordinatorId)
                 || (previousListing != null
                         && previousListing.partitionIndexes().get(index));
+    }
+
+    /** Returns whether the leader of {@code partition} was unfenced and had the same leader epoch at the request's arrival. */
+    boolean isCoordinatorUnchanged(int index, PartitionInfo partition) {
+        return topicAtArrival.partitions().get(index).leaderEpoch() == partition.leaderEpoch()
+                && !wasFenced(partition.leader());
     }
 
     /** Applies the successful response to a query that was sent at {@code queryNanos}. */

@@ -226,6 +226,58 @@ class ListingCoverageTest {
         assertThat(getListingError(1)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void completesListingsWhileADemotedBrokerCannotReachTheCoordinator(ClientSoftware clientSoftware) {
+        software = clientSoftware;
+        cluster.blockLink(1, 0);
+        cluster.demoteBroker(1);
+
+        assertThat(listGroups(0, 1, 2)).containsOnly(GROUP_ID);
+        assertThat(listGroups(0, 1, 2)).containsOnly(GROUP_ID);
+    }
+
+    /** A failed link between brokers that share no partition demotes neither. */
+    @Test
+    void completesAListingWhileABrokerWithoutAReplicaCannotReachTheCoordinator() {
+        int brokerId = cluster.addBroker();
+        cluster.blockLink(brokerId, 0);
+
+        assertThat(listGroups(0, 1, 2, brokerId)).containsExactly(GROUP_ID);
+    }
+
+    @Test
+    void failsOnADemotedBrokerWhoseImageIsNotConfirmed() {
+        cluster.blockLink(1, 0);
+        cluster.demoteBroker(1);
+        cluster.stopLeaseRenewal(1);
+
+        assertThat(getListingError(1)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    /** Broker 2 may have answered the client before its election. */
+    @Test
+    void failsOnADemotedBrokerIfTheUnreachableCoordinatorWasElectedAfterTheRequest() {
+        cluster.blockLink(1, 0);
+        cluster.blockLink(1, 2);
+        cluster.demoteBroker(1);
+        cluster.freezeImage(1);
+        cluster.moveCoordinator(2);
+        cluster.getScheduler().scheduleMs(500, () -> cluster.unfreezeImage(1));
+
+        assertThat(getListingError(1)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    @Test
+    void failedResponseHasTheGroupsOfConfirmedPartitions() {
+        cluster.addOfflinePartition();
+
+        ListGroupsResponseData response = sendListRequest(0);
+
+        assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NOT_COORDINATOR);
+        assertThat(response.groups()).extracting(group -> group.groupId()).containsExactly(GROUP_ID);
+    }
+
     @Test
     void queriesNoPeerBelowClusterVersion3() {
         software = ClientSoftware.JAVA;

@@ -134,6 +134,11 @@ public final class ReplicaManager implements Shards, MetadataListener {
         return contexts.getFirst().hasLease();
     }
 
+    @Override
+    public boolean hasLeaseFromAfter(long timeNanos) {
+        return contexts.getFirst().hasLeaseFromAfter(timeNanos);
+    }
+
     /** Ends every read lease permanently. Thread-safe. */
     public void stopReads() {
         shards.forEach(ReplicaShard::stopReads);
