@@ -287,6 +287,27 @@ class SaslTest {
     }
 
     @Test
+    void waitingMetadataRequestGetsNoDenialAfterTheDeletionOfItsCredential() throws GeneralSecurityException {
+        var key = new ScramCredential.Key("admin", ScramMechanism.SHA_256);
+        SecurityState state = new SecurityState();
+        state.setCredential(key, createCredential(key.mechanism(), "initial"));
+        broker.securityImage = state.createImage();
+        logIn(client, "admin");
+        client.sendRequest(
+                new MetadataRequestData()
+                        .setAllowAutoTopicCreation(true)
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("missing"))),
+                12);
+        assertThat(client.hasResponseWithin(100)).isFalse();
+
+        state.setCredential(key, null);
+        broker.securityImage = state.createImage();
+
+        assertThat(client.hasResponseWithin(500)).isFalse();
+        assertThat(client.isClosedWithin(10)).isTrue();
+    }
+
+    @Test
     void refusesToAuthenticateAgainWithARevokedPassword() {
         assertThat(logIn(client, "admin").errorCode()).isZero();
         storeCredential("admin");

@@ -18,6 +18,7 @@ import io.runflat.metadata.security.AclOperation;
 import io.runflat.metadata.security.AclSet;
 import io.runflat.metadata.security.ResourcePattern;
 import io.runflat.metadata.security.ResourceType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,9 @@ public final class Permissions {
     private static final int CLUSTER_OPERATIONS = AclOperation.encodeSet(
             CREATE, ALTER, DESCRIBE, CLUSTER_ACTION, DESCRIBE_CONFIGS, ALTER_CONFIGS, IDEMPOTENT_WRITE);
 
+    /** Has a version of its own, so that no permission that was checked against an image still counts. */
+    private static final AclSet NO_ACLS = new AclSet(List.of());
+
     /** Under one version of the ACLs, equal subjects have equal permissions. */
     public record Subject(String principal, String host) {}
 
@@ -49,6 +53,16 @@ public final class Permissions {
         this.principal = principal;
         this.host = host;
         this.allowIfNoAcl = allowIfNoAcl;
+    }
+
+    /** Denies everything, for a session whose credential was deleted. */
+    public static Permissions createRevoked(String principal, String host) {
+        return new Permissions(NO_ACLS, principal, host, /* allowIfNoAcl= */ false);
+    }
+
+    /** If true, denials do not reflect the subject's ACLs, and must not reach a client. */
+    public boolean isRevoked() {
+        return getVersion().equals(NO_ACLS.getVersion());
     }
 
     /** A client's permissions are the same while this is equal. It retains no ACL. */

@@ -92,11 +92,6 @@ final class FetchResponseBuilder {
                 getTopicResponse(partition.getTopic()).partitions().add(data);
             }
         }
-        if (permissionsChanged && context.getConnection().getSession().isRevoked()) {
-            // An authorization error would end a consumer that can log in again with another credential.
-            context.closeConnection("the session's credential was deleted during a Fetch request");
-            return;
-        }
         context.sendResponse(response.setThrottleTimeMs(context.chargeFetchQuota(recordBytes)), smallRangeBytes);
     }
 

@@ -113,7 +113,10 @@ public final class MetadataApis implements ApiFamily {
             body = MessageUtil.toByteBufferAccessor(response, context.getVersion())
                     .buffer()
                     .array();
-            cache.addBody(image, key, body);
+            // The subject's other sessions share the key.
+            if (!context.getPermissions().isRevoked()) {
+                cache.addBody(image, key, body);
+            }
         }
         context.sendEncodedResponse(body);
     }

@@ -142,7 +142,11 @@ public final class InFlightRequest implements RequestContext {
 
     @Override
     public Permissions getPermissions() {
-        return connection.getSession().getPermissions();
+        Permissions permissions = connection.getSession().getPermissions();
+        if (permissions.isRevoked()) {
+            responder.recordRevocation();
+        }
+        return permissions;
     }
 
     /** Charges a Produce request to its quota, and returns the response's {@code throttle_time_ms}. */

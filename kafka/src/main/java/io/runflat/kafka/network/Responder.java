@@ -15,12 +15,14 @@ import org.slf4j.LoggerFactory;
 /** Encodes the response to one request and completes its {@link QueuedResponse}, once and on any thread. */
 final class Responder {
     private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
+    private static final String REVOCATION_REASON = "the session's credential was deleted during a request";
 
     private final ClientConnection connection;
     private final RequestHeaderData header;
     private final RequestHeap heap;
     private final ResponseQueue responses;
     private final QueuedResponse queuedResponse;
+    private volatile boolean isRevoked;
 
     Responder(
             ClientConnection connection,
@@ -46,6 +48,11 @@ final class Responder {
 
     void releaseRequestHeap() {
         heap.releaseRequestBytes();
+    }
+
+    /** Replaces the response with a close. Its denials would be wrong for a user who can log in with another credential. */
+    void recordRevocation() {
+        isRevoked = true;
     }
 
     /** Closes the connection if {@code step} throws. */
@@ -80,6 +87,10 @@ final class Responder {
     }
 
     void encodeBody(MeasuredBody body, int smallRangeBytes, @Nullable String closeReason) {
+        if (isRevoked) {
+            closeConnection(REVOCATION_REASON);
+            return;
+        }
         List<ByteBuf> segments;
         try {
             segments = ResponseEncoder.encodeFrame(
@@ -93,6 +104,10 @@ final class Responder {
     }
 
     void sendEncodedBody(byte[] body) {
+        if (isRevoked) {
+            closeConnection(REVOCATION_REASON);
+            return;
+        }
         sendFrame(ResponseEncoder.copyFrame(
                 connection.getChannel().alloc(),
                 header.correlationId(),

@@ -28,9 +28,6 @@ public final class ClientSession {
 
     private static final long NOT_MUTED = Long.MIN_VALUE;
 
-    /** Has a version of its own, so that no permission that was checked against an image still counts. */
-    private static final AclSet NO_ACLS = new AclSet(List.of());
-
     private final ClientSecurity security;
     private final List<String> saslMechanisms;
     private final String host;
@@ -137,7 +134,7 @@ public final class ClientSession {
 
     public Permissions getPermissions() {
         if (isRevoked()) {
-            return new Permissions(NO_ACLS, getPrincipal(), host, /* allowIfNoAcl= */ false);
+            return Permissions.createRevoked(getPrincipal(), host);
         }
         AclSet acls = security.images().get().security().acls();
         SecurityConfig config = security.config();
