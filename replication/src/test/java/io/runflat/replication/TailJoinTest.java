@@ -3,6 +3,7 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.common.CodeProbes;
+import io.runflat.common.DirectoryHealth;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Proposal;
 import io.runflat.metadata.ClusterVersion;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Broker 3 has the first 10 of 50 records and is down. Broker 4 stays incomplete for as long as it is a temporary
@@ -323,6 +325,22 @@ class TailJoinTest {
         cluster.incompleteReplicas = List.of();
         cluster.publishImage();
         cluster.waitUntil(() -> cluster.proposals.getLast().action() == Action.COMPLETE_REASSIGNMENT);
+    }
+
+    /** The reassignment planner learns of a lack of space only from the directory's health. */
+    @Test
+    @ExpectedToFail(value = "drain-fills-its-destination", withExceptions = AssertionError.class)
+    void backfillCompletesUnlessItsDirectoryIsReportedAsFull() {
+        admitSubstitute();
+        fourth.setFreeSpace(190);
+        cluster.waitUntil(() -> !fourth.directory.hasSpareSpace());
+
+        assignSubstitute(Role.PERMANENT);
+        cluster.scheduler.runForMs(60_000);
+
+        if (!listAbsentRanges(fourth).isEmpty()) {
+            assertThat(fourth.directory.getHealth()).isEqualTo(DirectoryHealth.FULL);
+        }
     }
 
     private void assignSubstitute(Role role) {

@@ -176,9 +176,13 @@ final class TestBroker {
 
     /** Leaves 90% of the reserve, so the directory is full although writes succeed. */
     void reduceFreeSpaceToReserve() {
+        setFreeSpace(90);
+    }
+
+    void setFreeSpace(int percentOfReserve) {
         Path path = directory.getPath();
         long usedBytes = fileSystem.getTotalBytes(path) - fileSystem.getUsableBytes(path);
-        fileSystem.setCapacityBytes(usedBytes + storageConfig.segments().reservedDiskBytes() * 9 / 10);
+        fileSystem.setCapacityBytes(usedBytes + storageConfig.segments().reservedDiskBytes() * percentOfReserve / 100);
     }
 
     void setDiskStalled(boolean stalled) {

@@ -67,6 +67,7 @@ public final class ReassignmentPlanner {
 
     private final ClusterImage image;
     private final int width;
+    private final Set<Integer> expectedBrokerIds;
     private final BrokerRing ring;
     private final Map<Integer, @Nullable String> racks = new HashMap<>();
     private final Map<Integer, Integer> ringIndexes = new HashMap<>();
@@ -85,6 +86,7 @@ public final class ReassignmentPlanner {
             ClusterImage image, int width, Set<Integer> expectedBrokerIds, IntPredicate isExcluded) {
         this.image = image;
         this.width = width;
+        this.expectedBrokerIds = expectedBrokerIds;
         image.brokers().forEach((brokerId, broker) -> racks.put(brokerId, broker.rack()));
         this.ring = new BrokerRing(image.brokers().values().stream()
                 .filter(broker ->
@@ -125,12 +127,23 @@ public final class ReassignmentPlanner {
         });
     }
 
-    /** Returns the brokers that can store replicas. That includes degraded and demoted ones, which usually recover. */
+    /**
+     * Returns the brokers that can store new replicas and those of their started moves. That includes degraded and demoted
+     * ones, which usually recover.
+     */
     public static Set<Integer> findExpectedBrokerIds(ClusterImage image) {
-        return image.brokers().values().stream()
+        Set<Integer> brokerIds = image.brokers().values().stream()
                 .filter(broker -> evaluateBroker(broker).isBetterThan(ReplicaCondition.FULL))
                 .map(BrokerInfo::id)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        for (TopicInfo topic : image.topics().values()) {
+            for (PartitionInfo partition : topic.partitions()) {
+                partition.addingReplicas().stream()
+                        .filter(id -> getFinalReplicas(partition).contains(id) && isUnwritable(image, partition, id))
+                        .forEach(brokerIds::remove);
+            }
+        }
+        return brokerIds;
     }
 
     private static ReplicaCondition evaluateBroker(BrokerInfo broker) {
@@ -180,7 +193,7 @@ public final class ReassignmentPlanner {
         ReassignmentPlanner planner = new ReassignmentPlanner(image, width, expectedBrokerIds, _ -> false);
         planner.replaceReplicas(image.overrides()::isCordoned);
         // An expected broker keeps its moves, because the balance would assign it as many others.
-        planner.replaceUnwritableDestinations((_, destinationId) -> !planner.nodes.containsKey(destinationId));
+        planner.replaceUnwritableDestinations((_, destinationId) -> !expectedBrokerIds.contains(destinationId));
         planner.partitions.forEach(planner::resolveRackConflicts);
         planner.balanceReplicas(true);
         planner.balanceReplicas(false);
@@ -212,12 +225,13 @@ public final class ReassignmentPlanner {
                 if (isIncluded.test(info, brokerId)
                         && isUnwritable(image, info, brokerId)
                         && partition.targetReplicas().contains(brokerId)
-                        && !partition.targetReplicas().containsAll(nodes.keySet())) {
+                        && hasDestination(partition)) {
                     Node destination = selectDestination(partition, brokerId);
                     if (isAvailable(info, destination)
-                            && (!nodes.containsKey(brokerId)
+                            && (!expectedBrokerIds.contains(brokerId)
                                     || countRackConflicts(partition, brokerId, destination.brokerId)
                                             <= countRackConflicts(partition, brokerId, brokerId))) {
+                        removeFromSource(partition, brokerId);
                         moveReplica(partition, brokerId, destination);
                     }
                 }
@@ -228,22 +242,37 @@ public final class ReassignmentPlanner {
     private void resolveRackConflicts(Move partition) {
         for (int sourceId : List.copyOf(partition.targetReplicas()).reversed()) {
             int conflictCount = computePenalty(partition, sourceId, sourceId) / RACK_PENALTY;
-            if (conflictCount > 0 && !partition.targetReplicas().containsAll(nodes.keySet())) {
+            if (conflictCount > 0 && hasDestination(partition)) {
                 Node destination = selectDestination(partition, sourceId);
                 if (computePenalty(partition, sourceId, destination.brokerId) / RACK_PENALTY < conflictCount) {
-                    if (sourceNodes.containsKey(sourceId)) {
-                        getNode(sourceId).partitions.remove(partition);
-                    }
+                    removeFromSource(partition, sourceId);
                     moveReplica(partition, sourceId, destination);
                 }
             }
         }
     }
 
+    private void removeFromSource(Move partition, int sourceId) {
+        if (sourceNodes.containsKey(sourceId)) {
+            getNode(sourceId).partitions.remove(partition);
+        }
+    }
+
+    private boolean hasDestination(Move partition) {
+        return nodes.values().stream().anyMatch(node -> canReceiveReplica(partition, node));
+    }
+
+    /** An existing replica stays in its directory, so a redirected move must not return to its former destination. */
+    private boolean canReceiveReplica(Move partition, Node node) {
+        return !partition.targetReplicas().contains(node.brokerId)
+                && (expectedBrokerIds.contains(node.brokerId)
+                        || !isUnwritable(image, getInfo(partition), node.brokerId));
+    }
+
     private Node selectDestination(Move partition, int sourceId) {
         PartitionInfo info = getInfo(partition);
         return nodes.values().stream()
-                .filter(node -> !partition.targetReplicas().contains(node.brokerId))
+                .filter(node -> canReceiveReplica(partition, node))
                 .min(Comparator.<Node>comparingInt(node -> countRackConflicts(partition, sourceId, node.brokerId))
                         .thenComparing(node -> !isAvailable(info, node))
                         .thenComparingInt(node -> computePenalty(partition, sourceId, node.brokerId))
@@ -298,8 +327,7 @@ public final class ReassignmentPlanner {
     private boolean moveAnyReplica(Node source, Node destination, boolean keepsPeers) {
         for (int remaining = source.getReplicaCount(); remaining > 0; remaining--) {
             Move partition = source.partitions.remove();
-            if (!partition.targetReplicas().contains(destination.brokerId)
-                    && canReleaseSource(partition, source.brokerId)) {
+            if (canReceiveReplica(partition, destination) && canReleaseSource(partition, source.brokerId)) {
                 int current = computePenalty(partition, source.brokerId, source.brokerId);
                 int changed = computePenalty(partition, source.brokerId, destination.brokerId);
                 if (changed / RACK_PENALTY <= current / RACK_PENALTY && (!keepsPeers || changed % RACK_PENALTY == 0)) {
@@ -336,7 +364,7 @@ public final class ReassignmentPlanner {
             int conflictCount = computePenalty(partition, sourceId, sourceId) / RACK_PENALTY;
             nodes.values().stream()
                     .filter(node -> node.getReplicaCount() + 2 <= source.getReplicaCount()
-                            && !partition.targetReplicas().contains(node.brokerId)
+                            && canReceiveReplica(partition, node)
                             && computePenalty(moved, sourceId, node.brokerId) == 0
                             && computePenalty(partition, sourceId, node.brokerId) / RACK_PENALTY <= conflictCount)
                     .min(Comparator.comparingInt(Node::getReplicaCount))

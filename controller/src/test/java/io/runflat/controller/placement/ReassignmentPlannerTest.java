@@ -177,6 +177,64 @@ class ReassignmentPlannerTest {
         assertThat(countReplicas(0)).isEqualTo(12);
     }
 
+    /** All brokers are in one rack. */
+    @ParameterizedTest
+    @CsvSource({"3", "6", "9", "12"})
+    void rebalanceCountsAMoveRedirectedFromAFullBrokerOnce(int moveCount) {
+        createCluster(3, 0);
+        state.applyRecord(new MetadataRecord.BrokerConfig(1, Map.of("cordoned.log.dirs", "*")));
+        state.applyRecord(new MetadataRecord.BrokerConfig(2, Map.of("cordoned.log.dirs", "*")));
+        List<Integer> brokerIds = List.of(0, 3, 6, 12, 15);
+        brokerIds.forEach(this::addBroker);
+        addBroker(9, false, DirectoryHealth.FULL);
+        IntStream.range(0, moveCount)
+                .forEach(index -> putPartition(index, List.of(0, 3, 6, 9), List.of(9, 3, 6), List.of(9)));
+        IntStream.range(moveCount, 15).forEach(index -> putPartition(index, List.of(0, 3, 6), List.of()));
+
+        applyMoves(ReassignmentPlanner.planRebalance(state.createImage(1), WIDTH, Set.of()));
+
+        assertThat(brokerIds).map(this::countReplicas).containsOnly(9L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FAILED", "FULL"})
+    void repeatedRebalanceRedirectsAMoveFromOneUnwritableDirectoryOfTwo(DirectoryHealth health) {
+        createCluster(4, 0);
+        startMoveToUnwritableDirectory(health);
+        putPartition(1, List.of(0, 1, 2), List.of());
+        ClusterImage image = state.createImage(1);
+        assertThat(ReassignmentPlanner.planRebalance(image, WIDTH, Set.of(0, 1, 2, 3)))
+                .allMatch(move -> move.getAddedReplicas().isEmpty());
+
+        applyMoves(ReassignmentPlanner.planRebalance(image, WIDTH, ReassignmentPlanner.findExpectedBrokerIds(image)));
+
+        assertThat(streamAssignments().map(Set::copyOf)).containsExactly(Set.of(0, 1, 2), Set.of(3, 1, 2));
+    }
+
+    /** Only broker 3 shares the rack of broker 0. */
+    @ParameterizedTest
+    @CsvSource({"FAILED", "FULL"})
+    void repeatedDrainRedirectsAMoveFromOneUnwritableDirectoryOfTwo(DirectoryHealth health) {
+        createCluster(5, 0);
+        startMoveToUnwritableDirectory(health);
+        ClusterImage image = state.createImage(1);
+
+        assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, Set.of(3))).isEmpty();
+        assertThat(ReassignmentPlanner.planDrain(image, WIDTH, 0, ReassignmentPlanner.findExpectedBrokerIds(image)))
+                .extracting(Move::targetReplicas)
+                .containsExactly(List.of(4, 1, 2));
+    }
+
+    /** Moves partition 0 from broker 0 to broker 3, whose other directory is healthy. */
+    private void startMoveToUnwritableDirectory(DirectoryHealth health) {
+        var healthy = new BrokerInfo.Directory(new DirectoryId(4), DirectoryHealth.HEALTHY, 0, null);
+        var unwritable = new BrokerInfo.Directory(new DirectoryId(100), health, 0, null);
+        addBroker(3, false, List.of(healthy, unwritable));
+        List<DirectoryId> directories =
+                List.of(new DirectoryId(1), new DirectoryId(2), new DirectoryId(3), unwritable.id());
+        putPartition(0, List.of(0, 1, 2, 3), List.of(3, 1, 2), List.of(3), directories);
+    }
+
     private void createCluster(int brokerCount, int partitionCount) {
         IntStream.range(0, brokerCount).forEach(this::addBroker);
         state.applyRecord(new MetadataRecord.Topic(TOPIC_ID, "events", TopicConfig.DEFAULT));
@@ -193,17 +251,12 @@ class ReassignmentPlannerTest {
     }
 
     private void addBroker(int id, boolean isFenced, DirectoryHealth health) {
-        var directory = new BrokerInfo.Directory(new DirectoryId(id + 1L), health, 0, null);
+        addBroker(id, isFenced, List.of(new BrokerInfo.Directory(new DirectoryId(id + 1L), health, 0, null)));
+    }
+
+    private void addBroker(int id, boolean isFenced, List<BrokerInfo.Directory> directories) {
         BrokerInfo broker = new BrokerInfo(
-                id,
-                1,
-                "rack-" + id % RACK_COUNT,
-                Map.of(),
-                new Endpoint("host", id),
-                1,
-                List.of(directory),
-                isFenced,
-                false);
+                id, 1, "rack-" + id % RACK_COUNT, Map.of(), new Endpoint("host", id), 1, directories, isFenced, false);
         state.applyRecord(new MetadataRecord.Broker(broker, id, List.of()));
     }
 
@@ -213,7 +266,20 @@ class ReassignmentPlannerTest {
 
     private void putPartition(
             int index, List<Integer> replicas, List<Integer> targetReplicas, List<Integer> addingReplicas) {
-        List<DirectoryId> directories = Collections.nCopies(replicas.size(), DirectoryId.NONE);
+        putPartition(
+                index,
+                replicas,
+                targetReplicas,
+                addingReplicas,
+                Collections.nCopies(replicas.size(), DirectoryId.NONE));
+    }
+
+    private void putPartition(
+            int index,
+            List<Integer> replicas,
+            List<Integer> targetReplicas,
+            List<Integer> addingReplicas,
+            List<DirectoryId> directories) {
         state.applyRecord(new MetadataRecord.Partition(
                 new PartitionId(TOPIC_ID, index),
                 new PartitionInfo(
