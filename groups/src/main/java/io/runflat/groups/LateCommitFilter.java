@@ -16,7 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a commit or deletion of offsets that its client has abandoned from overwriting a later one. Such a write has no sequence
@@ -51,6 +51,8 @@ final class LateCommitFilter {
 
     /** By group ID: the cluster time of the last admitted deletion, which leaves no timestamp in the store. */
     private final LatestTimes deletionTimes = new LatestTimes(MAX_DELETION_TIME_COUNT);
+
+    private final LastWriters lastWriters = new LastWriters();
 
     /** Another coordinator may have deleted any offset before this cluster time. */
     private long reelectionTimeMs = Long.MIN_VALUE;
@@ -119,9 +121,15 @@ final class LateCommitFilter {
             deletionTimes.recordTime(write.groupId(), startMs);
         }
         onAdmitted.run();
-        write.origin()
-                .period()
-                .addCommit(getSilenceStartMs(write.origin().request()), startMs, clock.estimateWriteTimeMs());
+        var writer = new LastWriters.Writer(write.origin().period(), startMs, clock.estimateWriteTimeMs());
+        writer.connection().addCommit(getSilenceStartMs(write.origin().request()), startMs, writer.endMs());
+        if (write.kind() == WriteKind.COMMIT) {
+            for (PartitionId partitionId : write.partitionIds()) {
+                lastWriters.recordWriter(write.groupId(), partitionId, writer);
+            }
+        } else {
+            lastWriters.recordWriter(write.groupId(), null, writer);
+        }
     }
 
     /** Returns whether {@code write} has waited in this broker during a newer one. Its client may have timed out without closing. */
@@ -142,18 +150,17 @@ final class LateCommitFilter {
     /** Returns whether {@code write} could overwrite what another connection is writing, or has written after {@code sinceMs}. */
     private boolean hasConflict(Write write, long sinceMs) {
         String groupId = write.groupId();
-        LongPredicate isConflictingTime =
-                timeMs -> timeMs > sinceMs && !write.origin().period().containsTime(timeMs);
         StoredGroup stored = replayer.getStore().findGroup(groupId);
         if (write.kind() == WriteKind.GROUP_DELETION) {
             return incompleteCommits.keySet().stream()
                             .anyMatch(key -> key.groupId().equals(groupId) && hasForeignCommit(key, write))
                     || (stored != null
                             && stored.getOffsets().stream()
-                                    .anyMatch(offset -> isConflictingTime.test(offset.commitTimestampMs())));
+                                    .anyMatch(offset -> isConflictingTime(
+                                            write, offset.partitionId(), offset.commitTimestampMs(), sinceMs)));
         }
         if (write.kind() == WriteKind.COMMIT
-                && (isConflictingTime.test(deletionTimes.getLatestTimeMs(groupId))
+                && (isConflictingTime(write, null, deletionTimes.getLatestTimeMs(groupId), sinceMs)
                         || (reelectionTimeMs > sinceMs
                                 && (stored == null
                                         || !write.partitionIds().stream().allMatch(stored::hasOffset))))) {
@@ -161,11 +168,20 @@ final class LateCommitFilter {
         }
         for (PartitionId partitionId : write.partitionIds()) {
             if (hasForeignCommit(new OffsetKey(groupId, partitionId), write)
-                    || (stored != null && stored.hasCommitAt(partitionId, isConflictingTime))) {
+                    || (stored != null
+                            && stored.hasCommitAt(
+                                    partitionId, timeMs -> isConflictingTime(write, partitionId, timeMs, sinceMs)))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** {@code timeMs} is that of the last commit of {@code partitionId}, or of the group's last deletion if that is null. */
+    private boolean isConflictingTime(Write write, @Nullable PartitionId partitionId, long timeMs, long sinceMs) {
+        return timeMs > sinceMs
+                && !lastWriters.isOwnWrite(
+                        write.groupId(), partitionId, write.origin().period(), timeMs);
     }
 
     /** Returns whether the offset has an incomplete commit from another connection than that of {@code write}. */

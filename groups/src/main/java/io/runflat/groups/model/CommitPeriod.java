@@ -2,7 +2,7 @@ package io.runflat.groups.model;
 
 /**
  * The cluster times between which one connection's latest pipelined offset commits and deletions were stamped. One in that period
- * counts as the connection's own. Thread-safe.
+ * counts as the connection's own unless the coordinator has recorded another writer. Thread-safe.
  */
 public final class CommitPeriod {
     private long silenceStartMs = Long.MIN_VALUE;

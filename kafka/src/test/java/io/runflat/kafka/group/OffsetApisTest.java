@@ -245,6 +245,48 @@ class OffsetApisTest {
         assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
     }
 
+    /** The coordinator admits the commit between two deletions of other groups. */
+    @ParameterizedTest
+    @EnumSource(names = {"DELETE_GROUPS", "OFFSET_DELETE"})
+    void dropsPipelinedDeletionAfterAnInterleavedCommit(ApiKeys apiKey) {
+        WireClient pipeliningClient = interleaveWrite(() -> commitOffsets(9, "", 0));
+
+        sendDeletion(pipeliningClient, apiKey);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @Test
+    void dropsPipelinedCommitAfterAnInterleavedCommit() {
+        WireClient pipeliningClient = interleaveWrite(() -> commitOffsets(9, "", 0));
+
+        commitPartition(pipeliningClient, 0, 40);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(42);
+    }
+
+    @Test
+    void dropsPipelinedCommitAfterAnInterleavedDeletion() {
+        commitOffsets(9, "", 0);
+        WireClient pipeliningClient = interleaveWrite(() -> sendDeletion(client, ApiKeys.DELETE_GROUPS));
+
+        commitPartition(pipeliningClient, 0, 40);
+
+        assertThat(fetchFirstPartition(9).committedOffset()).isEqualTo(-1);
+    }
+
+    /** Runs {@code foreignWrite} between two writes of the returned client, whose requests have waited in the socket for 4 s. */
+    private WireClient interleaveWrite(Runnable foreignWrite) {
+        WireClient pipeliningClient = new WireClient(cluster, 0);
+        cluster.runForMs(5_000);
+        pipeliningClient.readDelayNanos = Duration.ofSeconds(4).toNanos();
+        var deletion = new DeleteGroupsRequestData().setGroupsNames(List.of("other"));
+        pipeliningClient.sendRequest(deletion, 2, DeleteGroupsResponseData.class);
+        foreignWrite.run();
+        pipeliningClient.sendRequest(deletion, 2, DeleteGroupsResponseData.class);
+        return pipeliningClient;
+    }
+
     @Test
     void storesCommitOfAWaitingClientBehindThatOfAnotherConnection() {
         commitBehindAnotherConnection(Duration.ofSeconds(30));
