@@ -7,8 +7,11 @@ import io.runflat.controller.protocol.AlterTopicConfigsRequest.Operation;
 import io.runflat.controller.protocol.ControllerError;
 import io.runflat.controller.protocol.ControllerRequest;
 import io.runflat.controller.protocol.Outcome;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,15 +43,41 @@ final class SettingWrites {
     /** Records the successful alterations of {@code request}, and returns {@code response}. */
     Outcome.Response recordWrites(ControllerRequest<?> request, RequestStamp stamp, Outcome.Response response) {
         List<Alteration> alterations = listAlterations(request);
+        List<Alteration> applied = new ArrayList<>();
         for (int index = 0; index < alterations.size(); index++) {
             if (response.outcomes().get(index).error() == ControllerError.NONE) {
-                listAssignedKeys(alterations.get(index)).forEach(key -> assignments.putLast(key, stamp));
+                applied.add(alterations.get(index));
             }
         }
+        removeOverwrittenAssignments(applied, stamp);
+        applied.stream().flatMap(SettingWrites::listAssignedKeys).forEach(key -> assignments.putLast(key, stamp));
         while (assignments.size() > MAX_KEY_COUNT) {
             assignments.pollFirstEntry();
         }
         return response;
+    }
+
+    /**
+     * Removes the newer assignments whose result {@code applied} has changed. The next request of the same connection must
+     * follow {@code applied}, so it cannot be ordered before them.
+     */
+    private void removeOverwrittenAssignments(List<Alteration> applied, RequestStamp stamp) {
+        Set<Object> replacedResourceIds = new HashSet<>();
+        Set<Key> changedKeys = new HashSet<>();
+        for (Alteration alteration : applied) {
+            if (alteration.replaceAll()) {
+                replacedResourceIds.add(alteration.resourceId());
+            }
+            for (Change change : alteration.changes()) {
+                changedKeys.add(new Key(alteration.resourceId(), change.name()));
+                changedKeys.add(new Key(alteration.resourceId(), null));
+            }
+        }
+        assignments
+                .entrySet()
+                .removeIf(entry -> entry.getValue().isCertainlyNewerThan(stamp)
+                        && (changedKeys.contains(entry.getKey())
+                                || replacedResourceIds.contains(entry.getKey().resourceId())));
     }
 
     private boolean hasNewerAssignments(Alteration alteration, RequestStamp stamp) {

@@ -304,6 +304,19 @@ class DelayedAdminRequestTest {
     }
 
     @Test
+    void appliesAlterationBehindAReplacementThatOverwroteANewerValue() {
+        RequestOrigin origin = overtakeRequest(700);
+        var change =
+                new AlterTopicConfigsRequest.Change("retention.ms", AlterTopicConfigsRequest.Operation.SET, "1000");
+        var topic = new AlterTopicConfigsRequest.Topic(partitionId.topicId(), List.of(change), true);
+
+        assertSucceeds(forwardRequest(new AlterTopicConfigsRequest(List.of(topic), false), origin));
+        assertSucceeds(forwardRequest(createAlteration(2_000), origin));
+
+        assertThat(getRetentionMs()).isEqualTo(2_000);
+    }
+
+    @Test
     void appliesOlderAlterationAfterANewerInvalidOne() {
         cluster.scheduler.runForMs(1_000);
         RequestOrigin origin = createOrigin();
