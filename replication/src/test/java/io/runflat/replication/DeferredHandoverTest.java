@@ -162,6 +162,21 @@ class DeferredHandoverTest {
         assertThat(values).isEqualTo(listInitialValues(3));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonedReadThatAPeerServesDoesNotMoveTheLeader(boolean isPipelining) {
+        leader.setReadsStalled(true);
+        assertThat(leader.getPartition().read(0, TestBroker.BATCH_SIZE, false, (_, _, _, _) -> {}))
+                .isEqualTo(ReadStatus.PENDING);
+        if (isPipelining) {
+            sendBatches(90, 16_000);
+        } else {
+            cluster.scheduler.runForMs(16_000);
+        }
+
+        assertThat(hasProposedHandover()).isFalse();
+    }
+
     @Test
     void coldReadThatAPeerServesDoesNotMoveTheLeader() {
         startConsumer(0);
@@ -226,8 +241,11 @@ class DeferredHandoverTest {
         return leader.directory.getLogStore(0).hasCapacity(TestBroker.BATCH_SIZE);
     }
 
+    /** Stalls the peers' reads too, because a read that a peer serves does not wait. */
     private void startStalledRead() {
-        leader.setReadsStalled(true);
+        for (int brokerId = 1; brokerId <= 3; brokerId++) {
+            cluster.getBroker(brokerId).setReadsStalled(true);
+        }
         assertThat(leader.getPartition().read(0, TestBroker.BATCH_SIZE, true, (_, _, _, _) -> {}))
                 .isEqualTo(ReadStatus.PENDING);
     }

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class PeerReadCache {
 
     private final Ticker ticker;
     private final Transport transport;
+    private final Consumer<ReplicaState> dataListener;
     private final Ticker.Task expiryTask;
     private final SequencedSet<Request> queuedRequests = new LinkedHashSet<>();
     private final Deque<Entry> entries = new ArrayDeque<>();
@@ -44,13 +46,14 @@ public final class PeerReadCache {
     /** Kept between the requests of one replica, since its peer reads ahead. */
     private @Nullable PeerBatchReader reader;
 
-    public PeerReadCache(Ticker ticker, Transport transport) {
+    public PeerReadCache(Ticker ticker, Transport transport, Consumer<ReplicaState> dataListener) {
         this.ticker = ticker;
         this.transport = transport;
+        this.dataListener = dataListener;
         this.expiryTask = ticker.createTask(this::onTick);
     }
 
-    /** The listeners of {@code replica} run once a peer has supplied the committed {@code offset}. */
+    /** {@code dataListener} runs once a peer has supplied the committed {@code offset}. */
     public void requestOffset(ReplicaState replica, long offset) {
         if (queuedRequests.size() < MAX_QUEUED_COUNT) {
             queuedRequests.add(new Request(replica, offset));
@@ -127,7 +130,7 @@ public final class PeerReadCache {
             requestRunning = false;
             if (result != null) {
                 addEntry(new Entry(request, result, ticker.getTimeMs() + RETENTION_MS));
-                request.replica().notifyListeners();
+                dataListener.accept(request.replica());
             }
             expiryTask.activate();
             // The callback runs inline if no peer is eligible.

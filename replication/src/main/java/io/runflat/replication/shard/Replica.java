@@ -197,6 +197,14 @@ final class Replica implements Partition, PartitionLog.Listener {
         state.notifyListeners();
     }
 
+    /** Ends the disk wait even if the consumer never repeats its read. */
+    void onPeerReadReady() {
+        if (leader != null) {
+            leader.getDiskWaits().recordCompletedRead();
+        }
+        state.notifyListeners();
+    }
+
     @Override
     public void onCorruptionFound(long startOffset, long endOffset) {
         rangeFetcher.requestRepair();
