@@ -3,7 +3,9 @@ package io.runflat.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.runflat.storage.StorageConfig;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,48 @@ class BatchFragmentTest {
 
         cluster.scheduler.runForMs(10_000);
         assertThat(leader.hasLongTransfer()).isFalse();
+    }
+
+    @Test
+    void waitForTheFragmentWindowDoesNotShrinkTheIsr() {
+        startLatencyBoundTransfer();
+        cluster.scheduler.runForMs(3_000);
+
+        assertThat(leader.getPartition(2).getHighWatermark()).isEqualTo(1);
+        assertThat(cluster.proposals).isEmpty();
+    }
+
+    @Test
+    void transferDoesNotDelayTheRemovalOfASilentFollower() {
+        startLatencyBoundTransfer();
+        cluster.network.setSlowdown(cluster.getBroker(3).endpoint, TimeUnit.SECONDS.toNanos(5), 0);
+        cluster.scheduler.runForMs(400);
+
+        assertThat(cluster.proposals).isNotEmpty();
+    }
+
+    @Test
+    void batchGivesOneDelaySample() {
+        List<Long> delaysNanos = new ArrayList<>();
+        leader.setDelayListener((followerId, delayNanos) -> {
+            if (followerId == 2) {
+                delaysNanos.add(delayNanos);
+            }
+        });
+        leader.appendLargeBatch(0, BATCH_BYTES);
+        cluster.scheduler.runForMs(6_950);
+
+        assertThat(delaysNanos).hasSize(1);
+    }
+
+    /** Each of the three batches needs 14 round trips of about 30 ms to broker 3. */
+    private void startLatencyBoundTransfer() {
+        cluster.network.setConnectionRate(leader.endpoint, Integer.MAX_VALUE);
+        cluster.network.setSlowdown(cluster.getBroker(3).endpoint, TimeUnit.MILLISECONDS.toNanos(30), 0);
+        cluster.proposals.clear();
+        for (int index = 0; index < cluster.partitionCount; index++) {
+            leader.appendLargeBatch(index, 2 * BATCH_BYTES);
+        }
     }
 
     @Test

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** A broker's storage and replication on a simulated disk and network. */
 final class TestBroker {
@@ -213,6 +214,10 @@ final class TestBroker {
 
     List<PartitionId> getStalledPartitions() {
         return manager.getStalledPartitions();
+    }
+
+    void setDelayListener(BiConsumer<Integer, Long> listener) {
+        manager.setDelayListener(listener::accept);
     }
 
     boolean hasLongTransfer() {

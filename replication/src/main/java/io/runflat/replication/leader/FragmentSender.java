@@ -13,7 +13,7 @@ import io.runflat.replication.state.ShardContext;
  */
 final class FragmentSender {
     /** The other streams wait behind so many bytes of fragments. */
-    private static final int WINDOW_BYTES = 1024 * 1024;
+    static final int WINDOW_BYTES = 1024 * 1024;
 
     private static final long LONG_TRANSFER_MS = 500;
 
@@ -27,6 +27,10 @@ final class FragmentSender {
     private long startTimeMs;
     private int unacknowledgedBytes;
     private boolean delaySampled;
+    private long lastFragmentNanos;
+
+    /** True from a fragment until the follower echoes the send time of a later message. */
+    private boolean awaitingEcho;
 
     FragmentSender(ShardContext shard, int fragmentBytes) {
         this.shard = shard;
@@ -53,11 +57,23 @@ final class FragmentSender {
         unacknowledgedBytes = Math.max(0, unacknowledgedBytes - creditBytes);
     }
 
+    void recordEcho(long echoedTimeNanos) {
+        if (echoedTimeNanos - lastFragmentNanos > 0) {
+            awaitingEcho = false;
+        }
+    }
+
+    boolean isTransferring() {
+        return batch.isReadable() || awaitingEcho;
+    }
+
     /** Writes nothing if the window is full. Returns the follower's log end offset afterwards. */
     long writeNextFragment(ByteBuf message) {
         int length = Math.min(Math.min(fragmentBytes, WINDOW_BYTES - unacknowledgedBytes), batch.readableBytes());
         if (length > 0) {
             unacknowledgedBytes += length;
+            lastFragmentNanos = shard.getLoop().getClock().getMonotonicNanos();
+            awaitingEcho = true;
             LeaderMessages.writeFragment(message, batchStreamId, batch, length);
         }
         if (batch.isReadable()) {
@@ -75,7 +91,7 @@ final class FragmentSender {
     boolean takeDelaySample() {
         boolean isFirst = !delaySampled;
         delaySampled = true;
-        return isFirst || !batch.isReadable();
+        return isFirst || !isTransferring();
     }
 
     void onTick() {

@@ -150,8 +150,16 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
                 && lastSubscription.brokerEpoch() == broker.epoch();
     }
 
-    /** Grows with the acknowledgment delay, so that overload does not make ISRs flap. */
+    /** Fragments have a smaller window, so a follower that responds gets proportionally more time for the same backlog. */
     long getLagTimeoutMs() {
+        long timeoutMs = getResponseTimeoutMs();
+        return fragments.isTransferring() && getSilenceMs() <= timeoutMs
+                ? Math.min(timeoutMs * kind.getWindowBytes() / FragmentSender.WINDOW_BYTES, MAX_LAG_TIMEOUT_MS)
+                : timeoutMs;
+    }
+
+    /** Grows with the acknowledgment delay, so that overload does not make ISRs flap. */
+    private long getResponseTimeoutMs() {
         long delayMs = TimeUnit.NANOSECONDS.toMillis(LAG_TIMEOUT_PER_DELAY * acknowledgmentDelayNanos);
         return Math.min(LagDetector.BASE_TIMEOUT_MS + delayMs, MAX_LAG_TIMEOUT_MS);
     }
@@ -317,6 +325,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
         releaseCredit();
         if (echoedTimeNanos != FollowerMessages.NO_ECHO) {
             lastEchoedSendNanos = echoedTimeNanos;
+            fragments.recordEcho(echoedTimeNanos);
             if (kind == ConnectionKind.LIVE) {
                 shard.getLoop().recordStage(RecordStage.ROUND_TRIP, echoedTimeNanos);
             }
@@ -325,7 +334,7 @@ public final class ReplicationSender implements ConnectionListener, FollowerMess
             }
             // Clamped, so that one pause of the follower does not raise its timeout by much.
             long sampleNanos =
-                    Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getLagTimeoutMs()));
+                    Math.clamp(getNanos() - echoedTimeNanos, 0, TimeUnit.MILLISECONDS.toNanos(getResponseTimeoutMs()));
             acknowledgmentDelayNanos += (sampleNanos - acknowledgmentDelayNanos) / DELAY_SMOOTHING_SAMPLES;
         }
     }
