@@ -15,4 +15,4 @@ The tester suspected two more defects. Both repeat in unit tests, and neither wa
 
 **Tests.** `FullDirectoryCompactionTest`: `compactsLargeSegmentsWithMoreKeysThanTheKeyMap` and `purgesTombstonesOfALogWithoutDirtyRanges`. `LogRangesTest.truncatableBytesCoverAPrefixWhoseBatchesExceedTheMeanSize`.
 
-**Cost.** A part that loses no record is copied, and its padding and index take some of the reserve. With the unit tests' reserve of 64 KiB, two such parts took 12 KiB, and the third did not fit. This was not measured with a real reserve, which is at least 32 MiB.
+**Cost.** A part that loses no record is copied, and its padding and index take some of the reserve. With the unit tests' reserve of 64 KiB, two such parts took 12 KiB, and [the third did not fit](bug-copied-parts-exhaust-reserve.md). This was not measured with a real reserve, which is at least 32 MiB.

@@ -10,4 +10,4 @@
 
 **Tests.** In `ListingCoverageTest`, the two `...CannotReachTheCoordinator` and the two `failsOnADemotedBroker...` tests.
 
-**Cost.** During the fault, a listing takes at least 1 s. A skipping broker does not supply the groups to a client whose cached broker list lacks their coordinator. A replica that is not demoted, for example because a third of the brokers already are, still fails with a retriable error.
+**Cost.** During the fault, a listing takes at least 1 s. A skipping broker does not supply the groups to a client whose cached broker list lacks their coordinator. A replica that is not demoted, for example because a third of the brokers already are, [still fails](bug-failed-link-of-undemoted-replica-blocks-listings.md) with a retriable error.

@@ -10,6 +10,7 @@ import io.runflat.storage.StorageConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,8 +96,19 @@ class FullDirectoryCompactionTest {
     @ParameterizedTest
     @ValueSource(ints = {16_000, 400_000})
     void purgesTombstonesOfALogWithoutDirtyRanges(int segmentBytes) {
+        assertPurgeFreesDirectories(segmentBytes, key -> key < 300);
+    }
+
+    @Test
+    @ExpectedToFail(value = "copied-parts-exhaust-reserve", withExceptions = AssertionError.class)
+    void purgesTombstonesBeforeALiveSuffixOfSeveralParts() {
+        assertPurgeFreesDirectories(400_000, key -> key >= 700);
+    }
+
+    private void assertPurgeFreesDirectories(int segmentBytes, IntPredicate isLiveKey) {
         configureTopic(Map.of("segment.bytes", "" + segmentBytes));
-        IntStream.range(0, 1_000).forEach(key -> cluster.commitValues(encodeRecord(key, key < 300 ? 0 : TOMBSTONE)));
+        IntStream.range(0, 1_000)
+                .forEach(key -> cluster.commitValues(encodeRecord(key, isLiveKey.test(key) ? 0 : TOMBSTONE)));
         cluster.scheduler.runForMs(10_000);
         configureTopic(Map.of(
                 "cleanup.policy",
@@ -116,6 +128,21 @@ class FullDirectoryCompactionTest {
         cluster.scheduler.runForMs(180_000);
 
         assertThat(replicas).map(broker -> broker.directory.getHealth()).containsOnly(DirectoryHealth.HEALTHY);
+    }
+
+    /** Compaction of the second segment, which is writable, would free the directory. */
+    @Test
+    @ExpectedToFail(value = "denied-truncation-exhausts-reserve", withExceptions = AssertionError.class)
+    void compactsTheSegmentAfterOneWhoseTruncationIsDenied() {
+        configureTopic(Map.of("segment.bytes", "200000"));
+        commitHalfSupersededKeys();
+        configureTopic(Map.of("cleanup.policy", "compact", "segment.bytes", "200000"));
+        third.readOnlyFiles.add(third.fileSystem.listFiles().stream()
+                .filter(path -> path.toString().matches(".*/segments/.*-0_0_.*\\.log"))
+                .findFirst()
+                .orElseThrow());
+
+        assertCompactionFreesDirectories(600);
     }
 
     private void assertLargeSegmentsAreCompacted() {

@@ -301,6 +301,92 @@ class RetentionTest {
     }
 
     @Test
+    void newLeaderWithAFullDirectoryAppliesUnflushedTombstones() {
+        electSecondWithUnflushedTombstones(second::reduceFreeSpaceToReserve);
+        assertStartOffsets(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "size-retention-ignores-unflushed-tombstones", withExceptions = AssertionError.class)
+    void unflushedTombstonesCountForRetentionBytesWhileWritesFail() {
+        electSecondWithUnflushedTombstones(() -> second.fileSystem.setFull(true));
+        assertStartOffsets(0);
+    }
+
+    private void electSecondWithUnflushedTombstones(Runnable fillDirectory) {
+        compactValuesOnSecond(0);
+        appendTombstones(20);
+        cluster.electLeader(2, List.of(1, 2, 3));
+        fillDirectory.run();
+        cluster.scheduler.runForMs(10_000);
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+    }
+
+    @Test
+    void newLeaderAppliesTombstonesThatAreOlderThanTheMinimumLag() {
+        compactValuesOnSecond(15_000);
+        appendTombstones(20);
+        cluster.scheduler.runForMs(60_000);
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    @Test
+    @ExpectedToFail(value = "size-retention-ignores-replayed-tombstones", withExceptions = AssertionError.class)
+    void newLeaderAppliesReplayedTombstonesThatAreOlderThanTheMinimumLag() {
+        compactValuesOnSecond(15_000);
+        appendTombstones(20);
+        second.crash();
+        cluster.scheduler.runForMs(60_000);
+        second.start();
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    @Test
+    @ExpectedToFail(value = "size-retention-ignores-replayed-tombstones", withExceptions = AssertionError.class)
+    void newLeaderAppliesCopiedTombstonesThatAreOlderThanTheMinimumLag() {
+        compactValuesOnSecond(15_000);
+        cluster.isolate(2);
+        cluster.commitIsr(1, 3);
+        appendTombstones(20);
+        cluster.scheduler.runForMs(60_000);
+        cluster.network.unblockAllLinks();
+        cluster.waitForCatchUp(2);
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    private void assertElectionOfSecondDeletesNothing() {
+        cluster.electLeader(2, List.of(1, 2, 3));
+        renewLeases();
+        cluster.scheduler.runForMs(60_000);
+
+        assertStartOffsets(0);
+        assertThat(second.getLog().getSizeBytes()).isLessThan(20_000);
+    }
+
+    /** The first segment has one live key, and 20,400 bytes follow it. Tombstones for 20 keys reduce the log to about 18,000 bytes. */
+    private void compactValuesOnSecond(int minLagMs) {
+        writeWithoutCompaction(IntStream.of(-1));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "segment.ms", "5000",
+                "min.compaction.lag.ms", String.valueOf(minLagMs),
+                "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(2_000);
+        cluster.commitValues(
+                IntStream.range(0, 102).mapToLong(key -> encodeRecord(key, 0)).toArray());
+        cluster.scheduler.runForMs(30_000);
+        second.renewsLease = true;
+        cluster.waitUntil(() -> second.getLog().getRanges().getCleanOffset() == 103);
+        second.renewsLease = false;
+        cluster.scheduler.runForMs(10_000);
+    }
+
+    @Test
     void loweredRetentionBytesCountsEarlierTombstones() {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "cleanup.policy", "compact,delete",
@@ -379,8 +465,14 @@ class RetentionTest {
     }
 
     private void writeTombstones() {
+        appendTombstones(220);
+        assertThat(first.getLog().getCommittedOffset()).isEqualTo(441);
+        cluster.scheduler.runForMs(10_000);
+    }
+
+    private void appendTombstones(int keyCount) {
         int sizeBytes = RecordBatches.HEADER_SIZE + Long.BYTES;
-        for (int key = 0; key < 220; key++) {
+        for (int key = 0; key < keyCount; key++) {
             ByteBuf batch = first.createBatch(encodeRecord(key, TestRecordFilter.TOMBSTONE), -1, -1, -1)
                     .copy(0, sizeBytes);
             batch.setInt(Long.BYTES, sizeBytes - Long.BYTES - Integer.BYTES);
@@ -388,8 +480,6 @@ class RetentionTest {
             first.execute(() -> first.getPartition().append(batch, 0, sizeBytes, 30_000, (_, _) -> {}));
             cluster.scheduler.runForMs(10);
         }
-        assertThat(first.getLog().getCommittedOffset()).isEqualTo(441);
-        cluster.scheduler.runForMs(10_000);
     }
 
     private static StorageConfig withReserve(StorageConfig config, long reservedDiskBytes) {

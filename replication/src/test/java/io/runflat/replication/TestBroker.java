@@ -10,6 +10,8 @@ import io.runflat.common.Endpoint;
 import io.runflat.common.PartitionId;
 import io.runflat.common.RecordBatches;
 import io.runflat.common.TopicId;
+import io.runflat.common.file.FileHandle;
+import io.runflat.common.file.ForwardingFileSystem;
 import io.runflat.controller.client.ControllerChannel;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.ClusterImage;
@@ -28,11 +30,15 @@ import io.runflat.testkit.SimulatedProcess;
 import io.runflat.testkit.SimulationScheduler;
 import io.runflat.testkit.file.SimulatedFileSystem;
 import io.runflat.testkit.network.SimulatedNetwork;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -48,6 +54,7 @@ final class TestBroker {
     final int id;
     final Endpoint endpoint;
     final SimulatedFileSystem fileSystem;
+    final Set<Path> readOnlyFiles = new HashSet<>();
     SimulatedProcess process;
     DataDirectory directory;
     boolean hasSecondDirectory;
@@ -163,7 +170,15 @@ final class TestBroker {
         return scheduler.runUntilComplete(DataDirectories.open(
                 Path.of(path),
                 storageConfig,
-                fileSystem,
+                new ForwardingFileSystem(fileSystem) {
+                    @Override
+                    public FileHandle openFile(Path file, OpenMode mode) throws IOException {
+                        if (readOnlyFiles.contains(file) && !mode.isReadOnly()) {
+                            throw new AccessDeniedException(file.toString());
+                        }
+                        return super.openFile(file, mode);
+                    }
+                },
                 List.of(shardLoop),
                 ioLoops,
                 scheduler.createRandom(),

@@ -237,6 +237,18 @@ class ListingCoverageTest {
         assertThat(listGroups(0, 1, 2)).containsOnly(GROUP_ID);
     }
 
+    /** The controller demotes at most a third of the brokers, so broker 1 is not demoted. */
+    @Test
+    @ExpectedToFail(value = "failed-link-of-undemoted-replica-blocks-listings", withExceptions = AssertionError.class)
+    void completesAListingWhileAReplicaThatIsNotDemotedCannotReachTheCoordinator() {
+        software = ClientSoftware.JAVA;
+        cluster.demoteBroker(2);
+        cluster.blockLink(1, 0);
+        cluster.runForMs(60_000);
+
+        assertThat(listGroups(0, 1, 2)).containsOnly(GROUP_ID);
+    }
+
     /** A failed link between brokers that share no partition demotes neither. */
     @Test
     void completesAListingWhileABrokerWithoutAReplicaCannotReachTheCoordinator() {
