@@ -10,4 +10,4 @@
 
 **Tests.** `QuotaTest`: `requestsOfAClosedConnectionPrecedeThoseOfALaterConnection`, `discardedRequestsAreNotCharged`.
 
-**Cost.** As in 0.2.0, the input of closed connections extends the mutes of open ones with the same quota.
+**Cost.** As in 0.2.0, the input of closed connections extended the mutes of open ones with the same quota, until a [later fix](bug-quota-reservation-starves-open-producers.md).

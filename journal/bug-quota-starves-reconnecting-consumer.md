@@ -10,4 +10,4 @@
 
 **Test.** `QuotaTest.reconnectingConsumersShareTheRateDuringTheDeficitOfOthers`.
 
-**Cost.** Such a consumer gets less than an equal share. By reading, it gets nothing while the first responses of other connections alone use the whole rate.
+**Cost.** Such a consumer gets less than an equal share. It can get nothing while the first responses of other connections use [half of the rate](bug-quota-first-fetches-starve-consumers.md). `QuotaTest.reconnectingConsumerGetsRecordsWhileOtherFirstFetchesUseTheirRate` is expected to fail.

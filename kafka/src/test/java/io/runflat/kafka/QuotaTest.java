@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuotaTest {
     private static final int BYTES_PER_SECOND = 100_000;
@@ -202,9 +203,43 @@ class QuotaTest {
                     .map(_ -> fetchRecordCount(broker.connectClient(), 0))
                     .toArray();
             assertThat(Arrays.copyOf(recordCounts, 5)).doesNotContain(0);
-            assertThat(Arrays.stream(recordCounts).sum()).isBetween(90, 100);
+            assertThat(Arrays.stream(recordCounts).sum()).isBetween(round == 0 ? 90 : 45, round == 0 ? 100 : 50);
             broker.scheduler.runForMs(1_000);
         }
+    }
+
+    @Test
+    void deficitIsRepaidWhileNewConsumersConnect() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.CONSUMER_BYTE_RATE, BYTES_PER_SECOND);
+        IntStream.range(0, 100).forEach(_ -> broker.getPartition(topic, 0).addBatch(createBatch(1_000)));
+        TestClient established = broker.connectClient();
+
+        for (int round = 0; round < 10; round++) {
+            int throttleTimeMs = established
+                    .callApi(createFetch(topic, createPosition(0, 0)), 12, FetchResponseData.class)
+                    .throttleTimeMs();
+            assertThat(throttleTimeMs).isLessThan(3_000);
+            for (int elapsedMs = 0; elapsedMs < throttleTimeMs; elapsedMs += 250) {
+                fetchRecordCount(broker.connectClient(), 0);
+                broker.scheduler.runForMs(250);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "quota-starves-reconnecting-consumer", withExceptions = AssertionError.class)
+    void reconnectingConsumerGetsRecordsWhileOtherFirstFetchesUseTheirRate() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.CONSUMER_BYTE_RATE, BYTES_PER_SECOND);
+        broker.getPartition(topic, 0).addBatch(createBatch(2 * BYTES_PER_SECOND));
+
+        int recordCount = 0;
+        for (int round = 0; round < 30; round++) {
+            fetchRecordCount(broker.connectClient(), 0);
+            recordCount += fetchRecordCount(broker.connectClient(), 0);
+            broker.scheduler.runForMs(5_000);
+        }
+
+        assertThat(recordCount).isPositive();
     }
 
     private int fetchRecordCount(TestClient client, long offset) {
@@ -313,6 +348,47 @@ class QuotaTest {
                 .iterator()
                 .next();
         assertThat(response.partitionResponses().getFirst().baseOffset()).isEqualTo(3 + requestCount);
+    }
+
+    @Test
+    void waitingRequestsOfAClosedConnectionDoNotThrottleAnOpenConnection() {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient established = broker.connectClient();
+        produceBytes(established, 10);
+
+        produceWithoutAcksAndClose(8);
+        assertThat(produceBytes(established, 10)).isBetween(1_900, 2_100);
+
+        broker.scheduler.runForMs(22_000);
+        assertThat(produceBytes(established, BYTES_PER_SECOND)).isBetween(1_900, 2_100);
+    }
+
+    /** Two open connections with these requests of 3 s would each be throttled for 6 s. A reservation leads by 1 s. */
+    @Test
+    void closedAndOpenConnectionsShareTheRate() {
+        assertThat(measureMaxThrottleTimeMs(1, 8)).isLessThan(7_100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "quota-reservation-starves-open-producers", withExceptions = AssertionError.class)
+    void throttleTimeDoesNotGrowWhileFirstRequestsUseTheRate() {
+        assertThat(measureMaxThrottleTimeMs(8, 1)).isLessThan(7_100);
+    }
+
+    private int measureMaxThrottleTimeMs(int closedConnectionCount, int requestsPerConnection) {
+        setQuota(Match.DEFAULT, Match.OMITTED, QuotaKey.Type.PRODUCER_BYTE_RATE, BYTES_PER_SECOND);
+        TestClient established = broker.connectClient();
+        produceBytes(established, 10);
+        IntStream.range(0, closedConnectionCount).forEach(_ -> produceWithoutAcksAndClose(requestsPerConnection));
+
+        int maxThrottleTimeMs = 0;
+        for (int round = 0; round < 3; round++) {
+            int throttleTimeMs = produceBytes(established, 3 * BYTES_PER_SECOND);
+            maxThrottleTimeMs = Math.max(maxThrottleTimeMs, throttleTimeMs);
+            broker.scheduler.runForMs(throttleTimeMs);
+        }
+        broker.scheduler.runForMs(24_000);
+        return maxThrottleTimeMs;
     }
 
     @Test

@@ -26,6 +26,9 @@ public final class ClientSession {
     /** Bounds the time for which a connection is not read. The remaining delay applies after the next request. */
     private static final long MAX_THROTTLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    /** How much earlier than an unreserved request's mute that of a reserved one may end. A larger lead throttles others longer. */
+    private static final long RESERVATION_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long NOT_MUTED = Long.MIN_VALUE;
 
     private final ClientSecurity security;
@@ -43,6 +46,7 @@ public final class ClientSession {
     private boolean hasProduced;
     private boolean hasFetched;
     private volatile boolean hasFetchedRecords;
+    private volatile boolean fetchBypassedDeficit;
     private @Nullable ProduceReservation reservation;
 
     /** When the deficit that the first Produce request found on its arrival is repaid. */
@@ -172,6 +176,7 @@ public final class ClientSession {
             return limit.bytesPerSecond();
         }
         long maxBytes = security.quotas().getFirstFetchMaxBytes(limit, nowNanos);
+        fetchBypassedDeficit = maxBytes > 0;
         if (maxBytes == 0) {
             muteConnection(deficitNanos, 0, nowNanos);
         }
@@ -259,15 +264,18 @@ public final class ClientSession {
     }
 
     private long chargeProducedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
-        return reservation != null && reservation.tryConsumeBytes(byteCount)
-                ? Math.min(reservation.getWaitNanos(nowNanos), MAX_THROTTLE_NANOS)
-                : chargeBytes(limit, byteCount, nowNanos);
+        long waitNanos = reservation != null && reservation.tryConsumeBytes(byteCount)
+                ? Math.max(
+                        reservation.getWaitNanos(nowNanos),
+                        security.quotas().chargeUnreservedBytes(limit, 0, nowNanos) - RESERVATION_LEAD_NANOS)
+                : security.quotas().chargeUnreservedBytes(limit, byteCount, nowNanos);
+        return Math.min(waitNanos, MAX_THROTTLE_NANOS);
     }
 
     private long chargeFetchedBytes(ByteQuotas.Limit limit, int byteCount, long nowNanos) {
         if (!hasFetchedRecords) {
             hasFetchedRecords = true;
-            security.quotas().chargeFirstFetchedBytes(limit, byteCount, nowNanos);
+            security.quotas().chargeFirstFetchedBytes(limit, byteCount, fetchBypassedDeficit, nowNanos);
         }
         return chargeBytes(limit, byteCount, nowNanos);
     }

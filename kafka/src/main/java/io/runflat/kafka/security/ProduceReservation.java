@@ -1,8 +1,10 @@
 package io.runflat.kafka.security;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * The bytes of one connection's waiting Produce requests that are already charged to {@code limit}. A request is due when the
- * bytes that were charged before it are repaid, so later requests cannot delay it. Owned by the connection's loop.
+ * bytes that were charged before it are repaid, so later requests cannot starve it. Owned by the connection's loop.
  */
 final class ProduceReservation {
     private static final double NANOS_PER_SECOND = 1e9;
@@ -14,6 +16,9 @@ final class ProduceReservation {
 
     /** When all of {@link #reservedBytes} are repaid. */
     private long endNanos;
+
+    /** The quota's counter that includes {@link #reservedBytes}. It is retained because {@link #quotas} can evict its bucket. */
+    private AtomicLong reservedByteCounter = new AtomicLong();
 
     ProduceReservation(ByteQuotas quotas, ByteQuotas.Limit limit) {
         this.quotas = quotas;
@@ -30,8 +35,9 @@ final class ProduceReservation {
             endNanos = nowNanos + quotas.chargeBytes(limit, totalBytes - reservedBytes, nowNanos);
             if (reservedBytes == 0) {
                 nextDueNanos = computeStartNanos(totalBytes);
+                reservedByteCounter = quotas.getReservedByteCounter(limit, nowNanos);
             }
-            reservedBytes = totalBytes;
+            setReservedBytes(totalBytes);
         }
     }
 
@@ -45,7 +51,7 @@ final class ProduceReservation {
         if (byteCount > reservedBytes) {
             return false;
         }
-        reservedBytes -= byteCount;
+        setReservedBytes(reservedBytes - byteCount);
         nextDueNanos = computeStartNanos(reservedBytes);
         return true;
     }
@@ -54,8 +60,13 @@ final class ProduceReservation {
     void releaseBytes(long nowNanos) {
         if (reservedBytes > 0) {
             quotas.chargeBytes(limit, -reservedBytes, nowNanos);
-            reservedBytes = 0;
+            setReservedBytes(0);
         }
+    }
+
+    private void setReservedBytes(long byteCount) {
+        reservedByteCounter.addAndGet(byteCount - reservedBytes);
+        reservedBytes = byteCount;
     }
 
     private long computeStartNanos(long byteCount) {
