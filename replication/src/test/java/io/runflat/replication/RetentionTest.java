@@ -266,6 +266,24 @@ class RetentionTest {
     }
 
     @Test
+    void batchThatFullFollowersCannotStoreDoesNotSuspendSizeRetention() {
+        writeWithoutCompaction(IntStream.range(0, 400));
+        for (TestBroker follower : List.of(second, third)) {
+            follower.fileSystem.setFull(true);
+            follower.setDiskStalled(true);
+            follower.reportedHealth = DirectoryHealth.FULL;
+        }
+        first.append(encodeRecord(400, 0));
+        cluster.scheduler.runForMs(100);
+        configureTopic(Map.of("cleanup.policy", "compact,delete", "segment.bytes", "4096", "retention.bytes", "19000"));
+        renewLeases();
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(first.getLog().getEndOffset()).isGreaterThan(first.getLog().getCommittedOffset());
+        assertThat(first.getLog().getStartOffset()).isBetween(240L, 305L);
+    }
+
+    @Test
     void newLeaderAppliesTheTombstonesThatItReceivedAsAFollower() {
         writeWithoutCompaction(IntStream.range(-1, 220));
         second.renewsLease = true;

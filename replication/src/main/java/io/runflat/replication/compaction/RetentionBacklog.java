@@ -74,7 +74,10 @@ final class RetentionBacklog {
         if (eligibleEndOffset < targetOffset) {
             eligibleEndOffset = Math.clamp(planner.findBacklogEndOffset(targetOffset), eligibleEndOffset, targetOffset);
         }
-        setEndOffset(findRequiredOffset());
+        long requiredOffset = findRequiredOffset();
+        // A full follower may be unable to store the uncommitted batches until retention has freed space.
+        boolean commitMayWait = requiredOffset > log.getCommittedOffset() && replica.hasBrokerWithFullDirectory();
+        setEndOffset(commitMayWait ? log.getCommittedOffset() : requiredOffset);
         TopicConfig config = replica.getTopic().config();
         if (config.getCleanupPolicy().deletes()
                 && config.retentionBytes() != LogConfig.UNLIMITED

@@ -5,7 +5,6 @@ import static io.runflat.replication.protocol.FollowerMessages.BEFORE_MARKER;
 import io.netty.buffer.ByteBuf;
 import io.runflat.common.Checks;
 import io.runflat.common.CodeProbes;
-import io.runflat.common.DirectoryHealth;
 import io.runflat.common.RecordBatches;
 import io.runflat.controller.protocol.AlterPartitionsRequest.Action;
 import io.runflat.metadata.BrokerInfo;
@@ -193,18 +192,10 @@ public final class Leader implements OutboundStream.Listener {
      * can be neither read nor reported as deleted. So they stay while too few replicas are in sync, unless one needs the space.
      */
     public void onRecordsExpired(long endOffset) {
-        if (hasEnoughReplicas() || hasBrokerWithFullDirectory()) {
+        if (hasEnoughReplicas() || replica.hasBrokerWithFullDirectory()) {
             expiry.addExpiry(endOffset);
             tickTask.activate();
         }
-    }
-
-    private boolean hasBrokerWithFullDirectory() {
-        return replica.getInfo().replicas().stream()
-                .map(shard::findBroker)
-                .filter(Objects::nonNull)
-                .flatMap(broker -> broker.directories().stream())
-                .anyMatch(directory -> directory.health() == DirectoryHealth.FULL);
     }
 
     /** See {@link io.runflat.replication.Partition#getCommittedLogStartOffset}. */

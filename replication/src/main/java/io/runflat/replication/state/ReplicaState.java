@@ -1,5 +1,6 @@
 package io.runflat.replication.state;
 
+import io.runflat.common.DirectoryHealth;
 import io.runflat.common.PartitionId;
 import io.runflat.metadata.BrokerInfo;
 import io.runflat.metadata.BrokerSetting;
@@ -12,6 +13,7 @@ import io.runflat.storage.LogStore;
 import io.runflat.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /** The part of a replica that outlives its roles: log, metadata and listeners. The log's committed offset is the high watermark. */
@@ -53,6 +55,14 @@ public final class ReplicaState {
 
     public ShardContext getShard() {
         return shard;
+    }
+
+    public boolean hasBrokerWithFullDirectory() {
+        return getInfo().replicas().stream()
+                .map(shard::findBroker)
+                .filter(Objects::nonNull)
+                .flatMap(broker -> broker.directories().stream())
+                .anyMatch(directory -> directory.health() == DirectoryHealth.FULL);
     }
 
     public DataDirectory getDirectory() {
