@@ -176,8 +176,36 @@ class DiscardedLogStartTest {
         assertThat(second.getLog().getStartOffset()).isZero();
     }
 
-    /** Broker 2 leads with a lowered start and without the records when broker 1 returns. No backfill asks a fenced broker. */
+    /** Broker 1 counts the stopped winner as a source, so it lowers the last log start that records the deletion. */
+    @Test
+    @ExpectedToFail(value = "reverted-deletion-becomes-lost-range", withExceptions = AssertionError.class)
+    void deletedOffsetsDoNotBecomeALostRangeIfTheWinnerIsLost() {
+        commitRange(0, 10);
+        stopThird();
+        deleteRecords(5);
+        crashWinnerDuringBackfill();
+        // The empty broker 4 replaces the winner.
+        cluster.replicas = List.of(1, 2, 4);
+        cluster.unadmittedReplicas = List.of(4);
+        cluster.commitIsr(2, 1);
+        cluster.scheduler.runForMs(10_000);
+
+        assertThat(second.readRange(5, 10)).isEqualTo(listValues(5, 10));
+        assertThat(second.getPartition().findLostRange(0)).isNull();
+        assertThat(second.readCommitted()).isEqualTo(listValues(5, 10));
+    }
+
     private void restartWinnerDuringBackfill() {
+        crashWinnerDuringBackfill();
+        third.fenced = false;
+        third.start();
+        cluster.unadmittedReplicas = List.of();
+        cluster.commitIsr(2, 1, 3);
+        cluster.scheduler.runForMs(10_000);
+    }
+
+    /** Broker 2 leads with a lowered start and without the records when broker 1 returns. No backfill asks a fenced broker. */
+    private void crashWinnerDuringBackfill() {
         second.fenced = true;
         third.fenced = true;
         forceElectionOfThird();
@@ -188,11 +216,6 @@ class DiscardedLogStartTest {
         first.start();
         cluster.electLeader(2, List.of(2));
         cluster.waitUntil(() -> first.getLog().getEndEpoch() == cluster.leaderEpoch);
-        third.fenced = false;
-        third.start();
-        cluster.unadmittedReplicas = List.of();
-        cluster.commitIsr(2, 1, 3);
-        cluster.scheduler.runForMs(10_000);
     }
 
     private void commitCompactedPrefix() {
