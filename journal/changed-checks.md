@@ -212,3 +212,10 @@ Testers (models) who did not write these changes read them. They found the chang
 - `ListingCoverageTest` requires a complete listing where it required `NOT_COORDINATOR` after a move or an unfencing. The retry test of `MembershipApisTest` moved there. It is less strict in two cases: a fenced broker need not refuse, and the retry after a restart is checked only for Java.
 - `ReplacedCoordinatorTest` also freezes the replaced broker's image, since a broker that knows its successor now lists successfully. That weakened its other cases, so only the listing's case does it now.
 - `GroupCluster` stamps a request with the monotonic clock of the receiving broker instead of that of broker 0.
+
+## Peer reads and first fetches
+
+A model that did not write these changes read them.
+
+- `DeferredHandoverTest.startStalledRead` also stalls the peers, since a read that they serve does not wait. Its assertions and limits are unchanged.
+- `QuotaTest.reconnectingConsumersShareTheRateDuringTheDeficitOfOthers` expects half of the rate after the first burst, within the same 10%. The whole rate starved connected consumers.
