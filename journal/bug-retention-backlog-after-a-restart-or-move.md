@@ -12,7 +12,7 @@ With `min.compaction.lag.ms`, the offset follows the ranges that are old enough,
 
 Both of the tester's scripts then kept all keys, in one run each.
 
-**Limits.** Retention does not wait for [unflushed batches](bug-size-retention-ignores-unflushed-tombstones.md) while writes fail with `ENOSPC`. It does not wait for [ranges that only look younger](bug-size-retention-ignores-replayed-tombstones.md) than the lag if the directory is full, or if the last key map ended exactly at a range's end.
+**Limits.** Retention does not wait for [unflushed batches](bug-size-retention-ignores-unflushed-tombstones.md) while writes fail with `ENOSPC`. It does not always wait for [ranges that only look younger](bug-size-retention-ignores-replayed-tombstones.md) than the lag.
 
 **Failed attempt.** Starting a pass before the flush rewrote a lagging log without measuring it. `laggingLogIsDeletedBySizeWhileTheBackgroundBudgetIsExhausted` found that.
 

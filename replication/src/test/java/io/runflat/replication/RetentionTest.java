@@ -351,7 +351,6 @@ class RetentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "size-retention-ignores-replayed-tombstones", withExceptions = AssertionError.class)
     void newLeaderAppliesReplayedTombstonesThatAreOlderThanTheMinimumLag() {
         compactValuesOnSecond(15_000);
         appendTombstones(20);
@@ -363,8 +362,86 @@ class RetentionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "size-retention-ignores-replayed-tombstones", withExceptions = AssertionError.class)
     void newLeaderAppliesCopiedTombstonesThatAreOlderThanTheMinimumLag() {
+        copyTombstonesToSecond();
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    @Test
+    void newLeaderAppliesCopiedTombstonesThatPrecedeALiveAppend() {
+        copyTombstonesToSecond();
+        cluster.commitValues(encodeRecord(200, 0));
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    @Test
+    @ExpectedToFail(value = "size-retention-ignores-replayed-tombstones", withExceptions = AssertionError.class)
+    void newLeaderAppliesTombstonesThatItCopiedBeforeARestart() {
+        copyTombstonesToSecond();
+        cluster.scheduler.runForMs(8_000);
+        second.crash();
+        second.start();
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    @Test
+    void replayedRecordsDelaySizeRetentionByTheMinimumLag() {
+        electSecondWithReplayedRecord();
+        assertStartOffsets(0);
+        cluster.scheduler.runForMs(100_000);
+
+        assertThat(second.getLog().getStartOffset()).isBetween(240L, 301L);
+    }
+
+    @Test
+    void replayedRecordsDoNotDelaySizeRetentionOnAFullDirectory() {
+        electSecondWithReplayedRecord();
+        second.fileSystem.setFull(true);
+        second.reduceFreeSpaceToReserve();
+        cluster.scheduler.runForMs(20_000);
+
+        assertThat(second.getLog().getStartOffset()).isBetween(240L, 301L);
+    }
+
+    @Test
+    void repeatedReplaysWithinTheMinimumLagDoNotSuspendSizeRetention() {
+        electSecondWithReplayedRecord();
+        for (int key = 401; key < 404; key++) {
+            cluster.electLeader(1, List.of(1, 2, 3));
+            cluster.scheduler.runForMs(100);
+            replayRecordAndElectSecond(key);
+        }
+
+        assertThat(second.getLog().getStartOffset()).isBetween(240L, 304L);
+    }
+
+    /** Leaves 80,000 bytes of live records under a limit of 20,000, 20 s after a replay and with a minimum lag of 100 s. */
+    private void electSecondWithReplayedRecord() {
+        writeWithoutCompaction(IntStream.range(0, 400));
+        configureTopic(Map.of(
+                "cleanup.policy", "compact,delete",
+                "segment.bytes", "4096",
+                "segment.ms", "5000",
+                "min.compaction.lag.ms", "100000",
+                "retention.bytes", "20000"));
+        cluster.scheduler.runForMs(100_000);
+        replayRecordAndElectSecond(400);
+    }
+
+    /** Only the second broker renews its lease, so no other broker deletes. */
+    private void replayRecordAndElectSecond(int key) {
+        cluster.commitValues(encodeRecord(key, 0));
+        second.crash();
+        second.start();
+        cluster.electLeader(2, List.of(1, 2, 3));
+        second.renewsLease = true;
+        cluster.scheduler.runForMs(20_000);
+    }
+
+    private void copyTombstonesToSecond() {
         compactValuesOnSecond(15_000);
         cluster.isolate(2);
         cluster.commitIsr(1, 3);
@@ -372,8 +449,6 @@ class RetentionTest {
         cluster.scheduler.runForMs(60_000);
         cluster.network.unblockAllLinks();
         cluster.waitForCatchUp(2);
-
-        assertElectionOfSecondDeletesNothing();
     }
 
     private void assertElectionOfSecondDeletesNothing() {

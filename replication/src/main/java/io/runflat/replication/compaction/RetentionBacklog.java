@@ -102,7 +102,10 @@ final class RetentionBacklog {
     private long findRequiredOffset() {
         boolean hasMinLag = replica.getTopic().config().getCleanupPolicy().minLagMs() > 0;
         if (replica.getDirectory().getHealth() != DirectoryHealth.FULL) {
-            return hasMinLag && !hasInheritedBacklog ? eligibleEndOffset : targetOffset;
+            // Late appends may be older than the lag, unless they follow a range that is within it.
+            return hasMinLag && !hasInheritedBacklog
+                    ? Math.min(replica.getLateAppends().skipInterval(eligibleEndOffset), targetOffset)
+                    : targetOffset;
         }
         return hasMinLag || !log.getRanges().canFlush()
                 ? eligibleEndOffset
