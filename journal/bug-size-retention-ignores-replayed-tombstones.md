@@ -9,6 +9,10 @@ A replica replays or copies the tombstones and is elected. All replicas then del
 
 **Fix.** `LateAppends` holds the latest interval of offsets that the replica replayed or appended after their commit. Once all earlier segments are older than the lag, size retention waits for that interval too.
 
+**Failed attempts.** A tester's (a model's) script lost every live key on a real broker while the interval began at the unflushed offsets, at recovery's first flush, or after the checkpoint's
+last range. The checkpoint's newest ranges have no write time yet, and get one after the start. So the interval begins after the last range that has one, and the script passes.
+`newLeaderAppliesReplayedTombstonesThatWereFlushedBeforeItsReplicaOpened` covers that.
+
 **Rejected by reasoning.** Waiting for the log end after each election, or for every such interval, lets faults that repeat within the lag suspend size retention for good.
 
 **Open.** The interval is not stored, so a restart loses its flushed part. A copy in a later segment replaces it. A full directory does not wait for it.

@@ -362,6 +362,22 @@ class RetentionTest {
     }
 
     @Test
+    void newLeaderAppliesReplayedTombstonesThatWereFlushedBeforeItsReplicaOpened() {
+        compactValuesOnSecond(15_000);
+        appendTombstones(20);
+        cluster.commitValues(IntStream.range(0, 40)
+                .mapToLong(value -> encodeRecord(101, value))
+                .toArray());
+        cluster.scheduler.runForMs(100);
+        second.crash();
+        cluster.scheduler.runForMs(60_000);
+        second.start();
+        cluster.scheduler.runForMs(2_000);
+
+        assertElectionOfSecondDeletesNothing();
+    }
+
+    @Test
     void newLeaderAppliesCopiedTombstonesThatAreOlderThanTheMinimumLag() {
         copyTombstonesToSecond();
 

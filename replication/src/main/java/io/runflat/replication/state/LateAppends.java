@@ -12,10 +12,10 @@ public final class LateAppends {
     private long startOffset;
     private long endOffset;
 
-    /** Starts with the unflushed offsets of {@code log}, which has just been opened. */
+    /** Starts with the replayed offsets of {@code log}, which has just been opened. */
     LateAppends(PartitionLog log) {
         this.log = log;
-        this.startOffset = findFlushedOffset();
+        this.startOffset = log.getRanges().getReplayStartOffset();
         this.endOffset = log.getEndOffset();
     }
 
