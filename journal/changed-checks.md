@@ -219,3 +219,8 @@ A model that did not write these changes read them.
 
 - `DeferredHandoverTest.startStalledRead` also stalls the peers, since a read that they serve does not wait. Its assertions and limits are unchanged.
 - `QuotaTest.reconnectingConsumersShareTheRateDuringTheDeficitOfOthers` expects half of the rate after the first burst, within the same 10%. The whole rate starved connected consumers.
+
+## Emptied segments
+
+Not reviewed: the set-up of `EmptiedSegmentsIT` failed once on an idle machine. The first pass omitted the newest 500 segments, so a second one merged the emptied segments that the test needs.
+It now waits for their write times before it enables compaction. Its assertions are unchanged.

@@ -42,6 +42,9 @@ class EmptiedSegmentsIT {
     /** A pass leaves the newest segments alone. */
     private static final int MAX_RETAINED_COUNT = 400;
 
+    /** A pass omits segments that have no write time yet. If those were many, a second pass would merge the emptied ones. */
+    private static final Duration WRITE_TIME_DELAY = Duration.ofSeconds(10);
+
     /** With a larger backlog, a segment would hold several batches. */
     private static final int MAX_UNFLUSHED_COUNT = 10;
 
@@ -63,6 +66,7 @@ class EmptiedSegmentsIT {
         clients.createTopic(
                 new NewTopic(TOPIC, 1, (short) 1).configs(Map.of("segment.bytes", Integer.toString(SEGMENT_BYTES))));
         writeSegments();
+        Thread.sleep(WRITE_TIME_DELAY);
         try (Admin admin = clients.createAdmin()) {
             var change = new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
             admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, TOPIC), List.of(change)))
