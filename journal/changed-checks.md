@@ -222,5 +222,5 @@ A model that did not write these changes read them.
 
 ## Emptied segments
 
-Not reviewed: the set-up of `EmptiedSegmentsIT` failed once on an idle machine. The first pass omitted the newest 500 segments, so a second one merged the emptied segments that the test needs.
-It now waits for their write times before it enables compaction. Its assertions are unchanged.
+The set-up of `EmptiedSegmentsIT` failed once on an idle machine. The first pass omitted the newest 500 segments, so a second one merged the emptied segments that the test needs.
+It now waits for their write times before it enables compaction. Its assertions are unchanged. A model that did not write the change read it, and found it as strict.
