@@ -66,3 +66,13 @@ recovery answers from the previous epoch. It also missed the witness and the low
 loses data only with a second fault. Both are now checked directly. The next run found these six at seeds 2 to 27, except
 the recovery fence at seed 251. The moved schedules also exposed a bug of the simulator itself: a broker that was already
 shutting down at the end of a run restarted.
+
+## Mutations that later fixes masked
+
+A run of all 205 mutations on `8efd3160`, without simulator seeds, left three undetected. In each case a newer rule also protected the test's scenario.
+
+| Mutation | Masked by | Change |
+|---|---|---|
+| `recovery-whole-slot` | The unlimited recovery wait | A new test configures the timeout |
+| `clock-lower-bound` | Presumably `isRetainedBeforeStep`, which takes the wrong clock for a step; not traced | A new test checks the cutoff itself |
+| `segment-header` | A second call of the header check, for each index interval | The mutation now removes the check in both places |

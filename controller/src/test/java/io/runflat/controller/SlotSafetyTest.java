@@ -53,6 +53,23 @@ class SlotSafetyTest extends SubstituteFixture {
     }
 
     @Test
+    void recoveryTimeoutDoesNotCountASlotWithAnAbsentMember() {
+        cluster.recoveryWaitMs = 1_000;
+        cluster.restartControllers(cluster.log, TestCluster.CLUSTER_ID);
+        runForMs(1_000);
+        substituteThirdBroker();
+        crashAllAndRestart(2, 3);
+        reportPosition(2, 10, false);
+        reportPosition(3, 5, false);
+        runForMs(RecoveryElectionTest.OBSERVATION_MS);
+        assertThat(getPartition().leader()).isEqualTo(NO_BROKER);
+
+        cluster.restartBroker(4);
+        reportPosition(4, 11, true);
+        cluster.waitUntil(() -> getPartition().leader() == 4, 2_000);
+    }
+
+    @Test
     void twoMembersOfOneSlotAreNoQuorum() {
         substituteThirdBroker();
         crashAllAndRestart(3, 4);

@@ -283,6 +283,16 @@ final class RetentionClockTest {
         assertThat(clock.getWriteTimeMs()).isBetween(nowMs, nowMs + 1);
     }
 
+    @Test
+    void cutoffIsNotRaisedIfOneOfThreeClocksIsAhead() {
+        long nowMs = storage.process.getWallClockMs();
+        ClusterClock clock = new ClusterClock(storage.process, 3);
+        clock.addReading("correct", nowMs, storage.process.getMonotonicNanos());
+        clock.addReading("ahead", nowMs + YEAR_MS, storage.process.getMonotonicNanos());
+
+        assertThat(clock.getExpirationCutoffMs(RETENTION_MS)).isEqualTo(nowMs - RETENTION_MS);
+    }
+
     /** Committed offsets depend on this alone, since no step raises their write times. */
     @Test
     void cutoffDoesNotFollowAForwardStepOfAllClocks() {
